@@ -88,6 +88,7 @@ final class ScriptedWorker implements JobHost {
                       deployment.job().id(),
                       deployment.attempt(),
                       checkpointId,
+ 0,
                       false,
                       null,
                       List.of(),
@@ -109,7 +110,7 @@ final class ScriptedWorker implements JobHost {
       var aligned = new CommitProposal.Aligned(request.getValue(), checkpointId, true);
       session.proposeCommit(
           new CommitProposal(
-              jobId, deployment.attempt(), checkpointId, false, aligned, List.of(), List.of()));
+              jobId, deployment.attempt(), checkpointId, 0, false, aligned, List.of(), List.of()));
     }
     alignedRequestIds.clear();
   }

@@ -96,6 +96,22 @@ final class SimulatedRaft {
       return CompletableFuture.completedFuture(isLeader() && leaderTerm == term);
     }
 
+    /** The answers of the majority can arrive after the next election. */
+    @Override
+    public CompletableFuture<Boolean> confirmCommits(long leaderTerm, List<LogEntry.Commit> commits) {
+      var result = new CompletableFuture<Boolean>();
+      node.executeAction(
+          () -> {
+            boolean confirmed = isLeader() && leaderTerm == term;
+            if (confirmed) {
+              commits.forEach(state::applyEntry);
+              commitListener.accept(new LogEntry.ConfirmedCommits(commits), state);
+            }
+            node.executeBlocking(() -> result.complete(confirmed));
+          });
+      return result;
+    }
+
     @Override
     public CompletableFuture<?> appendEntry(LogEntry entry) {
       var result = new CompletableFuture<Boolean>();

@@ -1,5 +1,6 @@
 package io.weir.store;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectContent;
@@ -114,6 +115,16 @@ public final class DirectoryStore implements ScanningStore {
         name -> name.startsWith(prefix),
         startAfter,
         visitor);
+  }
+
+  @Override
+  public boolean hasObject(String name) throws IOException {
+    try {
+      return Files.readAttributes(resolveName(name), BasicFileAttributes.class).isRegularFile();
+    } catch (NoSuchFileException _) {
+      checkRootExists();
+      return false;
+    }
   }
 
   @Override

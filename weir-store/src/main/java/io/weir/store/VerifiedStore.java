@@ -136,6 +136,16 @@ public final class VerifiedStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasObject(String name) throws IOException {
+    verifyIfRequired();
+    boolean found = store.hasObject(name);
+    if (!found) {
+      verifyIdentity();
+    }
+    return found;
+  }
+
+  @Override
   public void deleteObjects(Collection<String> names) throws IOException {
     if (!names.isEmpty()) {
       verifyIdentity();

@@ -66,6 +66,14 @@ public interface ObjectStore extends Closeable {
     }
   }
 
+  /**
+   * Returns true if the object exists. Unlike a listing, that does not prove it durable. A store
+   * overrides this if it has a cheaper request.
+   */
+  default boolean hasObject(String name) throws IOException {
+    return listObjects(name, "").stream().anyMatch(object -> object.name().equals(name));
+  }
+
   /** Deletes objects, ignoring absent ones. */
   void deleteObjects(Collection<String> names) throws IOException;
 }

@@ -93,11 +93,13 @@ public final class RecordAdoption {
             .callStore(() -> listDurableCheckpoint(record, committedId))
             .thenCombine(reported.adoptRegion(record.deployment(), committedId), (id, _) -> id);
     boolean lostEntries = known == null || known.record().version() < record.version() - 1;
+    // Only an attempt's first commit waits for its entry.
+    boolean lacksFirstCommit = CheckpointIds.getAttempt(committedId) < record.deployment().attempt();
     // An ordinary election does not wait for the checkpoint log.
     return storedId.thenCompose(
         id ->
             CheckpointLogs.isUsed(record.deployment())
-                    && (atTransfer || lostEntries || id > committedId + 1)
+                    && (atTransfer || lostEntries || (lacksFirstCommit && id > committedId + 1))
                 ? findLoggedCheckpoint(record.deployment(), Math.max(0, id))
                     // The next transition reports an unreadable log.
                     .exceptionally(_ -> id > 0 ? id : UNKNOWN_ID)

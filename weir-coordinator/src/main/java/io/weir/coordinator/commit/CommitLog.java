@@ -1,5 +1,11 @@
 package io.weir.coordinator.commit;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import io.weir.protocol.job.CheckpointIds;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.coordinator.period.LeadershipPeriod;
@@ -9,10 +15,20 @@ import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.Deployment;
 
 /**
- * The commits and fences of the regions in the replicated log. Listeners run in the mailbox, and a
- * failed append ends the period.
+ * The commits and fences of the regions. A commit takes one round trip to a majority, which all
+ * regions share, and reaches the replicated log afterwards: no result depends on that entry, since
+ * a recovery starts from the newest durable checkpoint. See journal/commit-path.md. Listeners run in
+ * the mailbox, and a failed append ends the period.
  */
 public final class CommitLog {
+  private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private record PendingCommit(LogEntry.Commit commit, Runnable listener) {}
+
+  private final List<PendingCommit> pendingCommits = new ArrayList<>();
+  private final Map<String, LogEntry.Commit> unloggedCommitsByRegion = new TreeMap<>();
+  private boolean confirming;
+  private boolean logging;
   private final LeadershipPeriod period;
   private final ReplicatedState state;
   private final ReportedCheckpoints reported;
@@ -37,21 +53,77 @@ public final class CommitLog {
     return reported.selectId(history);
   }
 
-  /** The log ignores the commit of a fenced attempt, so {@code listener} must check the result. */
-  void appendCommit(Deployment deployment, long checkpointId, Runnable listener) {
+  /** The commit of a fenced attempt is ignored, so {@code listener} must check the result. */
+  void commitCheckpoint(Deployment deployment, long checkpointId, Runnable listener) {
     String regionId = deployment.job().id();
-    period.continueAfter(
-        period.appendEntry(new LogEntry.Commit(regionId, checkpointId)),
-        _ -> {
-          reported.handleCommit(deployment, getCommittedId(regionId));
-          listener.run();
-        });
+    var pending =
+        new PendingCommit(
+            new LogEntry.Commit(regionId, checkpointId),
+            () -> {
+              reported.handleCommit(deployment, getCommittedId(regionId));
+              listener.run();
+            });
+    if (CheckpointIds.getAttempt(getCommittedId(regionId)) == deployment.attempt()) {
+      pendingCommits.add(pending);
+      startRound();
+    } else {
+      // A later leader must know whether an attempt has committed, as for the rollback of an update.
+      appendCommit(pending);
+    }
   }
 
   void appendFence(Deployment deployment, Runnable listener) {
     period.continueAfter(
         period.appendEntry(new LogEntry.Fence(deployment.job().id(), deployment.attempt())),
         _ -> listener.run());
+  }
+
+  private void appendCommit(PendingCommit pending) {
+    period.continueAfter(period.appendEntry(pending.commit()), _ -> pending.listener().run());
+  }
+
+  private void startRound() {
+    if (confirming || pendingCommits.isEmpty()) {
+      return;
+    }
+    confirming = true;
+    List<PendingCommit> batch = List.copyOf(pendingCommits);
+    pendingCommits.clear();
+    period.continueAfter(
+        period.confirmCommits(batch.stream().map(PendingCommit::commit).toList()),
+        confirmed -> {
+          confirming = false;
+          // An append waits for the majority, or ends the period.
+          batch.forEach(confirmed ? this::finishCommit : this::appendCommit);
+          startRound();
+          logCommits();
+        });
+  }
+
+  private void finishCommit(PendingCommit pending) {
+    LogEntry.Commit commit = pending.commit();
+    ReplicatedState.Region region = state.getRegion(commit.jobId());
+    if (region != null && region.committedCheckpointId() == commit.checkpointId()) {
+      unloggedCommitsByRegion.put(commit.jobId(), commit);
+    }
+    pending.listener().run();
+  }
+
+  /** The entry lets a later leader notice a store or a checkpoint log that has lost commits. */
+  private void logCommits() {
+    if (logging || unloggedCommitsByRegion.isEmpty()) {
+      return;
+    }
+    logging = true;
+    var entry = new LogEntry.ConfirmedCommits(List.copyOf(unloggedCommitsByRegion.values()));
+    unloggedCommitsByRegion.clear();
+    Runnable next =
+        () -> {
+          logging = false;
+          logCommits();
+        };
+    period.continueAfter(
+        period.appendEntry(entry), _ -> period.scheduleAction(ENTRY_INTERVAL_NANOS, next));
   }
 
   private ReplicatedState.Region getRegion(String regionId) {

@@ -61,6 +61,11 @@ public final class RootSession {
     return verifier.getStoreError();
   }
 
+  /** Returns the last commit that the root has reported, which the replicated log may lack. */
+  long getRootCommittedId() {
+    return latestProposal == null ? 0 : latestProposal.committedId();
+  }
+
   /** See {@link CommitVerifier#getMaxBaseId}. */
   long getMaxBaseId(long reportedId) {
     return verifier.getMaxBaseId(reportedId);
@@ -150,7 +155,7 @@ public final class RootSession {
 
   private void commitProposal(CommitProposal proposal, Runnable listener) {
     proposedCheckpointId = Math.max(proposedCheckpointId, proposal.checkpointId());
-    log.appendCommit(
+    log.commitCheckpoint(
         record.deployment(),
         proposal.checkpointId(),
         () -> {

@@ -42,7 +42,7 @@ final class StoreVerifier extends CommitVerifier {
       return;
     }
     nextCheckMillis = Long.MAX_VALUE;
-    long knownId = Math.max(committedId, verifiedId);
+    long knownId = Math.max(Math.max(committedId, proposal.committedId()), verifiedId);
     // If the log has lost the attempt's commits, its earlier checkpoints are collected.
     long firstId =
         CheckpointIds.getAttempt(knownId) == deployment.attempt() ? knownId + 1 : proposedId;

@@ -1,5 +1,6 @@
 package io.weir.coordinator.leader;
 
+import io.weir.protocol.job.CommitProposal;
 import io.weir.coordinator.handover.LeaderHandover;
 import io.weir.coordinator.handover.LogProber;
 import io.weir.coordinator.health.CrashHistory;
@@ -129,6 +130,8 @@ public final class Coordinator {
       withLeader(current -> current.handleHeartbeat(sender, heartbeat));
     } else if (message instanceof ControlMessage.Keepalive(List<String> regionIds)) {
       workers.getKeepalives().recordKeepalive(sender, regionIds);
+    } else if (message instanceof ControlMessage.Proposal(CommitProposal proposal)) {
+      withLeader(current -> current.handleProposal(proposal));
     } else if (message instanceof ControlMessage.PlanResponse response) {
       withLeader(current -> current.handlePlanResponse(response));
     } else if (message instanceof ControlMessage.StoreReached reply) {

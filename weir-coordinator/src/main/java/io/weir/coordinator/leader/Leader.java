@@ -1,5 +1,6 @@
 package io.weir.coordinator.leader;
 
+import io.weir.protocol.job.CommitProposal;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.adoption.RecordAdoption;
@@ -286,6 +287,12 @@ public final class Leader {
       if (region != null) {
         region.handleStatus(sender, status);
       }
+    }
+  }
+
+  void handleProposal(CommitProposal proposal) {
+    if (jobs.findRegion(proposal.jobId()) instanceof RegionSupervisor region) {
+      region.handleProposal(proposal);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.weir.coordinator.period;
 
+import java.util.List;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.concurrent.Mailbox;
@@ -146,6 +147,11 @@ public final class LeadershipPeriod implements Executor {
   /** The result is true if a majority confirms that this replica still leads the term. */
   public CompletableFuture<Boolean> confirmLeadership() {
     return log.confirmLeadership(term);
+  }
+
+  /** See {@link ReplicatedLog#confirmCommits}. */
+  public CompletableFuture<Boolean> confirmCommits(List<LogEntry.Commit> commits) {
+    return log.confirmCommits(term, commits);
   }
 
   public CompletableFuture<?> appendEntry(LogEntry entry) {

@@ -36,7 +36,7 @@ final class PeerCalls {
     SNAPSHOT,
     ELECTION,
     LAST_ENTRY,
-    /** Its handler does not block, so it need not wait behind the other requests. */
+    /** Its handler does not block, so it runs on the network's thread. */
     TERM,
     /** Has no reply. Its body is the id of the leader that the sender has lost. */
     KEEPALIVE,
@@ -52,7 +52,6 @@ final class PeerCalls {
   @SuppressWarnings("ArrayRecordComponent")
   record Envelope(Kind kind, long callId, byte[] body) {}
 
-  private final Scheduler scheduler;
   private final Network network;
   private final Map<String, NodeAddress> peers;
   private final Map<String, String> zonesById = new ConcurrentHashMap<>();
@@ -63,7 +62,6 @@ final class PeerCalls {
   private final Map<Long, CompletableFuture<Envelope>> calls = new ConcurrentHashMap<>();
 
   PeerCalls(Scheduler scheduler, Network network, List<NodeAddress> replicas) {
-    this.scheduler = scheduler;
     this.network = network;
     this.peers = replicas.stream().collect(Collectors.toMap(NodeAddress::id, replica -> replica));
     this.requests = new Mailbox(scheduler::executeBlocking);
@@ -119,7 +117,7 @@ final class PeerCalls {
             leaderMonitor.recordKeepalive(
                 sender.id(), new String(envelope.body(), StandardCharsets.UTF_8));
           } else if (peers.containsKey(sender.id())) {
-            Executor executor = envelope.kind() == Kind.TERM ? scheduler::executeAction : requests;
+            Executor executor = envelope.kind() == Kind.TERM ? Runnable::run : requests;
             executor.execute(() -> sendEnvelope(sender.id(), createReply(handler, envelope)));
           }
         });

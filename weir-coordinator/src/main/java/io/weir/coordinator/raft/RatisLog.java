@@ -67,6 +67,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private static final long QUERY_TIMEOUT_MILLIS = 200;
 
   private final Scheduler scheduler;
+  private final ReplicatedState state;
   private final PeerCalls calls;
   private final LinkRpc rpc;
   private final LogWitness witness;
@@ -129,6 +130,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       ReplicatedState state)
       throws IOException {
     this.scheduler = scheduler;
+    this.state = state;
     String id = network.getLocalAddress().id();
     witness = new LogWitness(store, id);
     stateMachine = new LogStateMachine(state, witness.getCurrentTerm());
@@ -205,6 +207,18 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   @Override
   public CompletableFuture<Boolean> confirmLeadership(long term) {
     return rpc.confirmTerm(term).thenApply(confirmed -> confirmed && getLeaderTerm() == term);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmCommits(long term, List<LogEntry.Commit> commits) {
+    return confirmLeadership(term)
+        .thenApply(
+            confirmed -> {
+              if (confirmed) {
+                commits.forEach(state::applyEntry);
+              }
+              return confirmed;
+            });
   }
 
   @Override

@@ -184,10 +184,18 @@ public final class RegionSupervisor {
         if (attempt.isUpToDate()) {
           progress.recordUpToDate();
         }
-        attempt.getRoot().handleProposal(status.proposal(), () -> job.handleCommit(this));
+        handleProposal(status.proposal());
       } else if (!attempt.isProcessing() && attempt.getDeployer().isRunningOnAllMembers()) {
         reconcileRegion();
       }
+    }
+  }
+
+  public void handleProposal(CommitProposal proposal) {
+    if (record.state() == RegionRecord.State.RUNNING
+        && proposal.attempt() == record.deployment().attempt()
+        && state instanceof Settled) {
+      attempt.getRoot().handleProposal(proposal, () -> job.handleCommit(this));
     }
   }
 

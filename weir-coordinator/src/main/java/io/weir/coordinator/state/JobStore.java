@@ -216,6 +216,9 @@ public final class JobStore {
   /** Returns true if all workers of the attempt have written each checkpoint of a closed range. */
   public boolean hasCheckpoints(Deployment deployment, long firstId, long lastId)
       throws IOException {
+    if (firstId == lastId && deployment.placement().countObjects() == 1) {
+      return store.hasObject(StoreLayout.getCheckpointObject(deployment.job().id(), lastId, 0));
+    }
     String first = StoreLayout.formatId(firstId);
     int mismatchIndex =
         Arrays.mismatch(first.toCharArray(), StoreLayout.formatId(lastId).toCharArray());

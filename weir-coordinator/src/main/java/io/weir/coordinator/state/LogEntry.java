@@ -21,4 +21,7 @@ public sealed interface LogEntry {
 
   /** Commits a checkpoint, unless its attempt is fenced or over. */
   record Commit(String jobId, long checkpointId) implements LogEntry {}
+
+  /** Records commits that {@link ReplicatedLog#confirmCommits} has made, also after their fence. */
+  record ConfirmedCommits(List<Commit> commits) implements LogEntry {}
 }

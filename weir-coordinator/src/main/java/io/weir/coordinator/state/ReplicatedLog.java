@@ -25,6 +25,13 @@ public interface ReplicatedLog {
    */
   CompletableFuture<?> appendEntry(LogEntry entry);
 
+  /**
+   * Like {@link #confirmLeadership}, and applies {@code commits} to this replica's state before it
+   * completes with true. It writes no entry. The checkpoints must be durable before this call: a
+   * later leader is then elected after them, and its recoveries find them.
+   */
+  CompletableFuture<Boolean> confirmCommits(long term, List<LogEntry.Commit> commits);
+
   /** Returns the other replicas. */
   List<NodeAddress> listPeers();
 

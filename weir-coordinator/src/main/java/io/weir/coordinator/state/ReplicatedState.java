@@ -9,10 +9,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What the replicas agree on. One thread applies entries, and any may read. */
+/** What the replicas agree on. The leader's can be ahead by its confirmed commits. Thread-safe. */
 public final class ReplicatedState {
   /** One region. {@code fenced} refers to the attempt of {@code record}. */
-  public record Region(RegionRecord record, boolean fenced, long committedCheckpointId) {}
+  public record Region(RegionRecord record, boolean fenced, long committedCheckpointId) {
+    private Region raiseCommit(long checkpointId) {
+      return new Region(record, fenced, Math.max(committedCheckpointId, checkpointId));
+    }
+  }
 
   /** The component keeps its name, by which the stored snapshots of earlier releases are read. */
   record Snapshot(List<Region> jobs) {}
@@ -42,6 +46,11 @@ public final class ReplicatedState {
                   region.record().deployment().attempt() == fence.attempt()
                       ? new Region(region.record(), true, region.committedCheckpointId())
                       : region);
+      case LogEntry.ConfirmedCommits(List<LogEntry.Commit> commits) ->
+          commits.forEach(
+              commit ->
+                  regions.computeIfPresent(
+                      commit.jobId(), (_, region) -> region.raiseCommit(commit.checkpointId())));
       case LogEntry.Commit commit ->
           regions.computeIfPresent(
               commit.jobId(),
@@ -51,12 +60,7 @@ public final class ReplicatedState {
                         && region.record().state() == RegionRecord.State.RUNNING
                         && CheckpointIds.getAttempt(commit.checkpointId())
                             == region.record().deployment().attempt();
-                return accepted
-                    ? new Region(
-                        region.record(),
-                        false,
-                        Math.max(region.committedCheckpointId(), commit.checkpointId()))
-                    : region;
+                return accepted ? region.raiseCommit(commit.checkpointId()) : region;
               });
     }
   }

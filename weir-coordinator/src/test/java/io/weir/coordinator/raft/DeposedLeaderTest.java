@@ -54,6 +54,11 @@ class DeposedLeaderTest implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Boolean> confirmCommits(long term, List<LogEntry.Commit> commits) {
+    return new CompletableFuture<>();
+  }
+
+  @Override
   public CompletableFuture<?> appendEntry(LogEntry entry) {
     return new CompletableFuture<>();
   }

@@ -316,6 +316,7 @@ public final class CheckpointRoot {
                 context.deployment().job().id(),
                 context.deployment().attempt(),
                 durableId,
+                Math.min(committedId, durableId - 1),
                 state == State.FINISHED,
                 alignedResult,
                 durablePositions,

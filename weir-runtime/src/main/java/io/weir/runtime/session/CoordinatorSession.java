@@ -129,12 +129,20 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
 
   @Override
   public void proposeCommit(CommitProposal proposal) {
-    updateStatus(
-        proposal.jobId(),
-        proposal.attempt(),
-        status ->
-            new ControlMessage.AttemptStatus(
-                status.jobId(), status.attempt(), status.running(), status.failure(), proposal));
+    mailbox.execute(
+        () -> {
+          ControlMessage.AttemptStatus status = attempts.get(proposal.jobId());
+          if (status == null || status.attempt() != proposal.attempt()) {
+            return;
+          }
+          attempts.put(
+              status.jobId(),
+              new ControlMessage.AttemptStatus(
+                  status.jobId(), status.attempt(), status.running(), status.failure(), proposal));
+          if (status.failure() == null) {
+            sendToCoordinators(listLeaders(), new ControlMessage.Proposal(proposal));
+          }
+        });
   }
 
   @Override
@@ -205,13 +213,16 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
           ControlMessage.AttemptStatus status = attempts.get(jobId);
           if (status != null && status.attempt() == attempt) {
             attempts.put(jobId, update.apply(status));
-            sendHeartbeat(
-                coordinators.stream()
-                    .filter(coordinator -> leaderId == null || coordinator.id().equals(leaderId))
-                    .toList(),
-                List.of());
+            sendHeartbeat(listLeaders(), List.of());
           }
         });
+  }
+
+  /** Returns the last leader that has sent a message, or all replicas before that. */
+  private List<NodeAddress> listLeaders() {
+    return coordinators.stream()
+        .filter(coordinator -> leaderId == null || coordinator.id().equals(leaderId))
+        .toList();
   }
 
   private void handleMessage(JobHost jobHost, NodeAddress sender, byte[] message) {
@@ -273,6 +284,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       case ControlMessage.CrashRecorded _ -> {}
       case ControlMessage.Heartbeat _,
           ControlMessage.Keepalive _,
+          ControlMessage.Proposal _,
           ControlMessage.CrashReport _,
           ControlMessage.PlanResponse _,
           ControlMessage.LargeWriteResult _,
@@ -423,7 +435,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
 
   private void sendHeartbeat(List<NodeAddress> targets, List<AttemptReport> reports) {
     suspicions.values().removeIf(timed -> timed.expiryNanos() - scheduler.getNanoTime() < 0);
-    byte[] message =
+    sendToCoordinators(targets,
         new ControlMessage.Heartbeat(
                 threadCount,
                 requireNonNull(host).getHeapBytes(),
@@ -432,8 +444,11 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
                 priorityCpuNanos,
                 List.copyOf(attempts.values()),
                 listSuspicions(),
-                reports)
-            .encodeMessage();
+                reports));
+  }
+
+  private void sendToCoordinators(List<NodeAddress> targets, ControlMessage content) {
+    byte[] message = content.encodeMessage();
     targets.stream()
         .filter(
             coordinator -> silentCoordinators.allowsRepetition(coordinator.id(), message.length))

@@ -106,6 +106,11 @@ final class MonitoredStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasObject(String name) throws IOException {
+    return store.hasObject(name);
+  }
+
+  @Override
   public void deleteObjects(Collection<String> names) throws IOException {
     store.deleteObjects(names);
   }

@@ -111,7 +111,7 @@ public final class ReferenceVerifier {
   }
 
   /**
-   * Returns one of {@code objectNames} that {@code store} lacks. Takes one listing for all names
+   * Returns one of {@code objectNames} that {@code store} lacks. Takes one request for all names
    * with the same directory and checkpoint id.
    */
   public static Optional<String> findMissingObject(
@@ -120,7 +120,11 @@ public final class ReferenceVerifier {
     while (!names.isEmpty()) {
       String name = names.first();
       String prefix = name.substring(0, name.indexOf('-', name.lastIndexOf('/')));
-      store.scanObjects(prefix, object -> names.remove(object.name()));
+      if (names.higher(name) instanceof String next && next.startsWith(prefix)) {
+        store.scanObjects(prefix, object -> names.remove(object.name()));
+      } else if (store.hasObject(name)) {
+        names.remove(name);
+      }
       if (names.contains(name)) {
         return Optional.of(name);
       }

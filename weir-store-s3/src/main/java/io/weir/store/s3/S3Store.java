@@ -190,6 +190,18 @@ final class S3Store implements ScanningStore {
   }
 
   @Override
+  public boolean hasObject(String name) throws IOException {
+    try {
+      var _ =
+          translateErrors(
+              name, () -> client.headObject(request -> request.bucket(bucket).key(getKey(name))));
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
   public void scanObjects(String prefix, String startAfter, ObjectVisitor visitor)
       throws IOException {
     boolean startsAtPrefix = startAfter.compareTo(prefix) < 0 || startAfter.isEmpty();

@@ -98,6 +98,16 @@ public abstract class ObjectStoreContract {
   }
 
   @Test
+  void findsOnlyAnObjectOfTheExactName() throws IOException {
+    ObjectStore store = getStore();
+    store.putObject("a/bc", ObjectContent.wrapBytes(new byte[0]));
+
+    assertThat(store.hasObject("a/bc")).isTrue();
+    assertThat(store.hasObject("a/b")).isFalse();
+    assertThat(store.hasObject("b/bc")).isFalse();
+  }
+
+  @Test
   void listsByPrefixInNameOrder() throws IOException {
     for (String name : List.of("b/2", "a/x/1", "b/1", "b-c", "b/10", "c d+e")) {
       putBytes(name, createBytes(3));

@@ -104,9 +104,8 @@ final class Compaction {
     return batch.getFiles();
   }
 
-  /** Requires {@link #isComplete}. An abandoned compaction has none. */
   List<String> listStoredFiles() {
-    return outputs.join() == null ? List.of() : getFiles();
+    return batch.listStoredFiles();
   }
 
   boolean isComplete() {

@@ -95,6 +95,10 @@ final class FlushTask {
     }
   }
 
+  List<String> listStoredFiles() {
+    return batch.listStoredFiles();
+  }
+
   List<String> getFiles() {
     return batch.getFiles();
   }

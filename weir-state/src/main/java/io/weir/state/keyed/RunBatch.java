@@ -1,5 +1,7 @@
 package io.weir.state.keyed;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.file.Run;
 import io.weir.state.file.RunFileWriter;
@@ -52,6 +54,8 @@ final class RunBatch {
   private final KeyGroupRange range;
   private final Map<String, List<Source>> sourcesByFile = new LinkedHashMap<>();
 
+  private final Set<String> storedFiles = new ConcurrentSkipListSet<>();
+
   RunBatch(StateFiles files, KeyGroupRange range, String filePrefix, List<Source> sources) {
     this.files = files;
     this.range = range;
@@ -75,6 +79,11 @@ final class RunBatch {
     return List.copyOf(sourcesByFile.keySet());
   }
 
+  /** Returns the files that have been uploaded. One without entries never is. */
+  List<String> listStoredFiles() {
+    return List.copyOf(storedFiles);
+  }
+
   /**
    * Returns the durable run of each source that has entries. Blocks, and may be retried. The result
    * is meaningless once {@code abandoned} returns true.
@@ -91,6 +100,7 @@ final class RunBatch {
         }
         if (writer.getSizeBytes() > 0 && !abandoned.getAsBoolean()) {
           files.uploadFile(writer, file.getValue().stream().anyMatch(Source::cached));
+          storedFiles.add(file.getKey());
         }
       }
     }

@@ -67,7 +67,7 @@ final class RunMaintenance implements AutoCloseable {
     if (freezes) {
       frozenGeneration = generation;
       freezeTables(checkpointId);
-    } else if (flush != null && flush.isComplete() && allowsInstallation(flush.getFiles())) {
+    } else if (flush != null && flush.isComplete() && allowsInstallation(flush.listStoredFiles())) {
       installFlush(flush);
     }
     advanceCompaction(checkpointId);

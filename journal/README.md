@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [When to checkpoint, and how much to fire](pacing.md)
 - [Checkpoint regions](regions.md)
 - [A Kafka topic as the durable write of a small region](checkpoint-log.md)
+- [Cheap commits](commit-path.md)
 - [The durable write path](write-path.md)
 - [Recovery](recovery.md)
 - [The coordinator and operations on a running job](coordinator.md)

@@ -55,7 +55,9 @@ final class RequestProgress {
   private CommitProposal.@Nullable Aligned aligned;
   private long phaseMillis;
   private long publicationMillis;
-  private long unpublishedBytes;
+
+  /** The count at {@code publicationMillis}. */
+  private long unpublishedBytes = Long.MAX_VALUE;
 
   RequestProgress(HaltRequest request, JobPlan plan, boolean stalled, LongSupplier clockMillis) {
     this.stalled = stalled;
@@ -152,12 +154,12 @@ final class RequestProgress {
           || hasElapsed(phaseMillis, OPTIONAL_PUBLICATION_MILLIS);
     }
     long byteCount = region.reports().sumUnpublishedBytes();
-    // Further input raises the count, also that of a sink that publishes nothing.
+    // Further input raises the count of a stalled sink, and its packing lowers it again.
     if (byteCount < unpublishedBytes
         || (byteCount > unpublishedBytes && region.reports().findPublicationStall() == null)) {
       publicationMillis = clockMillis.getAsLong();
+      unpublishedBytes = byteCount;
     }
-    unpublishedBytes = byteCount;
     return hasElapsed(publicationMillis, PUBLICATION_TIMEOUT_MILLIS);
   }
 

@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import io.weir.coordinator.leader.Leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +94,26 @@ final class JobIsolationTest {
     cluster.store.delayFilter = _ -> false;
     cluster.advanceClock(5000);
     assertThat(cluster.listActiveIds()).containsExactly(jobId, otherId);
+  }
+
+  @Test
+  void keepsItsPeriodWhileTheRecordsOfARecoveryAndASubmissionAreUnwritable() {
+    var cluster = new ScriptedCluster(2);
+    String jobId = cluster.submitJob("job");
+    Leader leader = cluster.callLeader(CompletableFuture::completedFuture);
+    cluster.store.delayFilter = name -> name.startsWith("coordinator/jobs/");
+
+    cluster.nodes.get("worker-1").killNode();
+    assertThatThrownBy(() -> cluster.submitJob("other")).hasMessageContaining("cannot write");
+    cluster.advanceClock(5000);
+
+    assertThat(cluster.getJob(jobId).stallCause()).contains("cannot write the job's record");
+    assertThatThrownBy(() -> cluster.submitJob("other")).hasMessageContaining("exists");
+    cluster.store.delayFilter = _ -> false;
+    cluster.advanceClock(5000);
+    assertThat(cluster.getJob(jobId).running()).isTrue();
+    assertThat(cluster.getJob("other").running()).isTrue();
+    assertThat(cluster.<Leader>callLeader(CompletableFuture::completedFuture)).isSameAs(leader);
   }
 
   @Test

@@ -36,7 +36,7 @@ record RecordFence(
   /** The result is why the job cannot be adopted, or empty once the log has its records. */
   CompletableFuture<Optional<String>> saveRecords() {
     return writer
-        .saveRecords(regions, this::putWithRetries)
+        .saveRecordsOnce(regions, this::putWithRetries)
         .thenApply(_ -> Optional.<String>empty())
         .exceptionallyCompose(
             failure -> {

@@ -64,6 +64,7 @@ public final class JobSupervisor implements ParentJob {
 
   /** See {@link #findStopError}. */
   private @Nullable JobError stopError;
+  private @Nullable String writeError;
 
   private @Nullable String refusal;
 
@@ -126,7 +127,8 @@ public final class JobSupervisor implements ParentJob {
     var stalls =
         new JobStalls(
             Optional.ofNullable(findAwaitedRegion()).map(region -> region.getRole().name()),
-            Optional.ofNullable(findUnequalEnd()));
+            Optional.ofNullable(findUnequalEnd()),
+ Optional.ofNullable(writeError));
     return JobView.combineRegions(
         listRegions().stream().map(region -> createRegionView(region, stalls)).toList());
   }
@@ -316,10 +318,11 @@ public final class JobSupervisor implements ParentJob {
       }
     }
     List<RegionRecord> all = List.copyOf(records.values());
-    lastWrite = lastWrite.thenCompose(_ -> writer.saveRecords(all));
+    lastWrite = lastWrite.thenCompose(_ -> writer.saveRecords(all, cause -> writeError = cause));
     period.continueAfter(
         lastWrite,
         _ -> {
+          writeError = null;
           next.forEach(this::activateRecord);
           stopError = findStopError();
           listener.run();

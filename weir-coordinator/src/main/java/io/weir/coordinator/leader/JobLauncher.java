@@ -53,6 +53,9 @@ final class JobLauncher {
   private final JobTable jobs;
   private final Set<String> reservedNames = new HashSet<>();
 
+  /** The jobs whose first record is being written, which can outlast their submission. */
+  private final Set<String> unwrittenNames = new HashSet<>();
+
   JobLauncher(
       LeadershipPeriod period,
       JobStore store,
@@ -260,7 +263,7 @@ final class JobLauncher {
       throw new RefusalException("job name=\"" + name + "\" does not match " + NAME_PATTERN);
     }
     jobs.checkName(name);
-    if (jobs.hasActiveJob(name) || !reservedNames.add(name)) {
+    if (jobs.hasActiveJob(name) || unwrittenNames.contains(name) || !reservedNames.add(name)) {
       throw new RefusalException(
           "a job named " + name + " exists: cancel it, or choose another name");
     }
@@ -319,9 +322,17 @@ final class JobLauncher {
 
   private CompletableFuture<PlannedJob> addJob(PlannedRegions planned, List<RegionRecord> records) {
     var result = new CompletableFuture<PlannedJob>();
+    String name = records.getFirst().deployment().job().name();
+    unwrittenNames.add(name);
     period.continueAfter(
-        writer.saveRecords(records),
+        writer.saveRecords(
+            records,
+            cause ->
+                result.completeExceptionally(
+                    new RefusalException(
+                        cause + ". The job starts if the store accepts that write: see job list"))),
         _ -> {
+          unwrittenNames.remove(name);
           records.forEach(record -> jobs.addRegion(record, 0));
           String jobId = planned.describeJob().jobId();
           var _ = period.runInStore(() -> store.deleteReservation(jobId));

@@ -1,5 +1,11 @@
 package io.weir.coordinator.period;
 
+import io.weir.api.io.Backoff;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.RegionRecord;
@@ -8,6 +14,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Writes the record of a job's regions to the store, and then to the replicated log. */
 public final class RecordWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordWriter.class);
+  private static final Backoff BACKOFF = new Backoff(50, 1000);
+  private static final int QUIET_FAILURE_COUNT = 4;
+
   private final LeadershipPeriod period;
   private final JobStore store;
 
@@ -16,20 +26,61 @@ public final class RecordWriter {
     this.store = store;
   }
 
-  /** The result does not wait for the deletion of the earlier versions. */
-  public CompletableFuture<?> saveRecords(List<RegionRecord> regions) {
-    return saveRecords(regions, () -> store.putRecord(regions.toArray(RegionRecord[]::new)));
+  /**
+   * Repeats a failed write to the store, so that it concerns no other job. The result fails only
+   * after another leader's write or a failed append, and does not wait for the deletion of the
+   * earlier versions.
+   *
+   * @param errorListener gets the cause in the mailbox, while the write keeps failing
+   */
+  public CompletableFuture<?> saveRecords(
+      List<RegionRecord> regions, Consumer<String> errorListener) {
+    var stored = new CompletableFuture<List<String>>();
+    tryWrite(regions, stored, errorListener, 0);
+    return appendRecords(regions, stored);
   }
 
-  /** {@code write} returns the result of {@link JobStore#putRecord}. */
-  public CompletableFuture<?> saveRecords(
+  /** {@code write} returns the result of {@link JobStore#putRecord}, and is not repeated. */
+  public CompletableFuture<?> saveRecordsOnce(
       List<RegionRecord> regions, LeadershipPeriod.BlockingCall<List<String>> write) {
-    return period
-        .callStore(write)
-        .thenCompose(
-            earlierVersions -> {
-              var _ = period.runInStore(() -> store.deleteVersions(earlierVersions));
-              return period.appendEntry(new LogEntry.PutRegions(regions));
-            });
+    return appendRecords(regions, period.callStore(write));
+  }
+
+  private CompletableFuture<?> appendRecords(
+      List<RegionRecord> regions, CompletableFuture<List<String>> stored) {
+    return stored.thenCompose(
+        earlierVersions -> {
+          var _ = period.runInStore(() -> store.deleteVersions(earlierVersions));
+          return period.appendEntry(new LogEntry.PutRegions(regions));
+        });
+  }
+
+  /** A repetition has the same bytes, so it succeeds if a failed write has taken effect. */
+  private void tryWrite(
+      List<RegionRecord> regions,
+      CompletableFuture<List<String>> stored,
+      Consumer<String> errorListener,
+      int failureCount) {
+    var _ =
+        period
+            .callStore(() -> store.putRecord(regions.toArray(RegionRecord[]::new)))
+            .whenComplete(
+                (earlierVersions, failure) -> {
+                  if (failure == null) {
+                    stored.complete(earlierVersions);
+                  } else if (failure instanceof JobStore.VersionConflictException
+                      || !(failure instanceof IOException)) {
+                    stored.completeExceptionally(failure);
+                  } else {
+                    if (failureCount >= QUIET_FAILURE_COUNT) {
+                      String cause = "the leader cannot write the job's record: " + failure;
+                      LOGGER.warn("job={}: {}", regions.getFirst().getRegionId(), cause);
+                      period.execute(() -> errorListener.accept(cause));
+                    }
+                    period.scheduleAction(
+                        TimeUnit.MILLISECONDS.toNanos(BACKOFF.computeDelayMillis(failureCount)),
+                        () -> tryWrite(regions, stored, errorListener, failureCount + 1));
+                  }
+                });
   }
 }

@@ -7,5 +7,6 @@ import java.util.Optional;
  *
  * @param awaitedRegionName the region for whose first checkpoint after a transfer all commits wait
  * @param unequalEnd why the job must not end although its regions have finished
+ * @param writeError why the job's next record is not in the store
  */
-public record JobStalls(Optional<String> awaitedRegionName, Optional<String> unequalEnd) {}
+public record JobStalls(Optional<String> awaitedRegionName, Optional<String> unequalEnd, Optional<String> writeError) {}

@@ -31,6 +31,9 @@ record StallDiagnosis(
 
   /** Returns the most specific cause, or none for a region that a user has stopped. */
   Optional<String> findCause(JobStalls job, long epochMillis) {
+    if (state instanceof RegionState.Saving && job.writeError().isPresent()) {
+      return job.writeError();
+    }
     if (history.record().state() != RegionRecord.State.RUNNING) {
       return Optional.ofNullable(history.findStopError()).map(JobError::message);
     }

@@ -266,6 +266,8 @@ final class HaltController implements HaltState {
               + change.describeRoutingChange(base));
     } else if (adapted == null) {
       refuseRequest("has written other state since the request was planned: repeat it");
+    } else if (droppedOutput != null && region.reports().findPublicationStall() != null) {
+      refuseDroppingOutput(region);
     } else if (droppedOutput != null) {
       refuseRequest(droppedOutput);
     } else {

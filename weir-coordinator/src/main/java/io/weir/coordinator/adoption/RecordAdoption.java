@@ -67,8 +67,9 @@ public final class RecordAdoption {
   public void adoptRecords(BiConsumer<StoredJobs, List<Adopted>> listener) {
     List<RegionRecord> known =
         state.listRegions().stream().map(ReplicatedState.Region::record).toList();
+    // A deposed leader's repeated adoptions would look like entries that the log has lost.
     period.continueAfter(
-        period.callStore(() -> store.readRecords(known)),
+        period.confirmPeriod().thenCompose(_ -> period.callStore(() -> store.readRecords(known))),
         stored -> {
           List<CompletableFuture<List<Adopted>>> adoptions =
               RegionRecord.groupByJob(stored.records()).stream()

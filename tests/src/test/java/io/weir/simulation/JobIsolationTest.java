@@ -1,10 +1,10 @@
 package io.weir.simulation;
 
-import io.weir.coordinator.leader.Leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.JobSpec;

@@ -194,12 +194,9 @@ final class JobRepairTest {
 
   private void recordAlignedProposal(byte[] message) {
     if (message[0] == Network.COORDINATOR_PROTOCOL
-        && ControlMessage.decodeMessage(message) instanceof ControlMessage.Heartbeat heartbeat) {
-      for (ControlMessage.AttemptStatus status : heartbeat.attempts()) {
-        if (status.proposal() != null && status.proposal().aligned() != null) {
-          alignedCheckpointIds.add(status.proposal().aligned().checkpointId());
-        }
-      }
+        && ControlMessage.decodeMessage(message) instanceof ControlMessage.Proposal(var proposal)
+        && proposal.aligned() != null) {
+      alignedCheckpointIds.add(proposal.aligned().checkpointId());
     }
   }
 

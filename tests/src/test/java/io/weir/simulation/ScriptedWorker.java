@@ -88,7 +88,7 @@ final class ScriptedWorker implements JobHost {
                       deployment.job().id(),
                       deployment.attempt(),
                       checkpointId,
- 0,
+                      0,
                       false,
                       null,
                       List.of(),

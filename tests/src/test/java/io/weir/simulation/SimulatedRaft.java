@@ -98,7 +98,8 @@ final class SimulatedRaft {
 
     /** The answers of the majority can arrive after the next election. */
     @Override
-    public CompletableFuture<Boolean> confirmCommits(long leaderTerm, List<LogEntry.Commit> commits) {
+    public CompletableFuture<Boolean> confirmCommits(
+        long leaderTerm, List<LogEntry.Commit> commits) {
       var result = new CompletableFuture<Boolean>();
       node.executeAction(
           () -> {

@@ -95,7 +95,8 @@ public final class RecordAdoption {
             .thenCombine(reported.adoptRegion(record.deployment(), committedId), (id, _) -> id);
     boolean lostEntries = known == null || known.record().version() < record.version() - 1;
     // Only an attempt's first commit waits for its entry.
-    boolean lacksFirstCommit = CheckpointIds.getAttempt(committedId) < record.deployment().attempt();
+    boolean lacksFirstCommit =
+        CheckpointIds.getAttempt(committedId) < record.deployment().attempt();
     // An ordinary election does not wait for the checkpoint log.
     return storedId.thenCompose(
         id ->

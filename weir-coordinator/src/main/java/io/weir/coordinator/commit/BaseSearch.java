@@ -43,7 +43,9 @@ public final class BaseSearch {
       Supplier<RegionHistory> history,
       Consumer<Deployment.@Nullable Base> listener,
       Consumer<Failure> failureListener) {
-    maxCheckpointId = root.getMaxBaseId(Math.max(history.get().getReportedCheckpointId(), root.getRootCommittedId()));
+    maxCheckpointId =
+        root.getMaxBaseId(
+            Math.max(history.get().getReportedCheckpointId(), root.getRootCommittedId()));
     long committedId = Math.max(history.get().committedCheckpointId(), root.getRootCommittedId());
     // Without a proposal, the replicated log may be from a backup, and lack commits.
     long minSkippedId = root.hasProposed() ? committedId + 1 : Long.MAX_VALUE;

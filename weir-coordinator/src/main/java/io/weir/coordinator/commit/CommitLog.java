@@ -1,24 +1,24 @@
 package io.weir.coordinator.commit;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import io.weir.protocol.job.CheckpointIds;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.RegionHistory;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The commits and fences of the regions. A commit takes one round trip to a majority, which all
  * regions share, and reaches the replicated log afterwards: no result depends on that entry, since
- * a recovery starts from the newest durable checkpoint. See journal/commit-path.md. Listeners run in
- * the mailbox, and a failed append ends the period.
+ * a recovery starts from the newest durable checkpoint. See journal/commit-path.md. Listeners run
+ * in the mailbox, and a failed append ends the period.
  */
 public final class CommitLog {
   private static final long ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -67,7 +67,8 @@ public final class CommitLog {
       pendingCommits.add(pending);
       startRound();
     } else {
-      // A later leader must know whether an attempt has committed, as for the rollback of an update.
+      // A later leader must know whether an attempt has committed, as for the rollback of an
+      // update.
       appendCommit(pending);
     }
   }

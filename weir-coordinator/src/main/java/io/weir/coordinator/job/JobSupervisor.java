@@ -64,6 +64,7 @@ public final class JobSupervisor implements ParentJob {
 
   /** See {@link #findStopError}. */
   private @Nullable JobError stopError;
+
   private @Nullable String writeError;
 
   private @Nullable String refusal;
@@ -128,7 +129,7 @@ public final class JobSupervisor implements ParentJob {
         new JobStalls(
             Optional.ofNullable(findAwaitedRegion()).map(region -> region.getRole().name()),
             Optional.ofNullable(findUnequalEnd()),
- Optional.ofNullable(writeError));
+            Optional.ofNullable(writeError));
     return JobView.combineRegions(
         listRegions().stream().map(region -> createRegionView(region, stalls)).toList());
   }

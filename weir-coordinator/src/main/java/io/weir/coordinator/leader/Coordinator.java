@@ -1,6 +1,5 @@
 package io.weir.coordinator.leader;
 
-import io.weir.protocol.job.CommitProposal;
 import io.weir.coordinator.handover.LeaderHandover;
 import io.weir.coordinator.handover.LogProber;
 import io.weir.coordinator.health.CrashHistory;
@@ -13,6 +12,7 @@ import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;

@@ -1,6 +1,5 @@
 package io.weir.coordinator.leader;
 
-import io.weir.protocol.job.CommitProposal;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.adoption.RecordAdoption;
@@ -37,6 +36,7 @@ import io.weir.coordinator.update.ReleaseUpgrade;
 import io.weir.coordinator.update.UpdateFactory;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;

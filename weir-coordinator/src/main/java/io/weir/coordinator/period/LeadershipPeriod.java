@@ -1,11 +1,11 @@
 package io.weir.coordinator.period;
 
-import java.util.List;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;

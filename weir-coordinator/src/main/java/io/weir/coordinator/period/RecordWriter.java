@@ -1,16 +1,16 @@
 package io.weir.coordinator.period;
 
 import io.weir.api.io.Backoff;
+import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.RegionRecord;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.weir.coordinator.state.JobStore;
-import io.weir.coordinator.state.LogEntry;
-import io.weir.coordinator.state.RegionRecord;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Writes the record of a job's regions to the store, and then to the replicated log. */
 public final class RecordWriter {

@@ -9,4 +9,5 @@ import java.util.Optional;
  * @param unequalEnd why the job must not end although its regions have finished
  * @param writeError why the job's next record is not in the store
  */
-public record JobStalls(Optional<String> awaitedRegionName, Optional<String> unequalEnd, Optional<String> writeError) {}
+public record JobStalls(
+    Optional<String> awaitedRegionName, Optional<String> unequalEnd, Optional<String> writeError) {}

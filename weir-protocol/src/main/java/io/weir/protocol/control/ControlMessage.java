@@ -46,6 +46,7 @@ public sealed interface ControlMessage {
 
   /** Sent to a standby after each of its warm-ups, and to the worker that it would replace. */
   record RequestKeepalives(String regionId) implements ControlMessage {}
+
   /** Sent by a root at once. Its heartbeats repeat it. */
   record Proposal(CommitProposal proposal) implements ControlMessage {}
 

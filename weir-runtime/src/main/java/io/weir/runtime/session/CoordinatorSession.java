@@ -435,16 +435,17 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
 
   private void sendHeartbeat(List<NodeAddress> targets, List<AttemptReport> reports) {
     suspicions.values().removeIf(timed -> timed.expiryNanos() - scheduler.getNanoTime() < 0);
-    sendToCoordinators(targets,
+    sendToCoordinators(
+        targets,
         new ControlMessage.Heartbeat(
-                threadCount,
-                requireNonNull(host).getHeapBytes(),
-                exclusion,
-                stallMeter.getScore(),
-                priorityCpuNanos,
-                List.copyOf(attempts.values()),
-                listSuspicions(),
-                reports));
+            threadCount,
+            requireNonNull(host).getHeapBytes(),
+            exclusion,
+            stallMeter.getScore(),
+            priorityCpuNanos,
+            List.copyOf(attempts.values()),
+            listSuspicions(),
+            reports));
   }
 
   private void sendToCoordinators(List<NodeAddress> targets, ControlMessage content) {

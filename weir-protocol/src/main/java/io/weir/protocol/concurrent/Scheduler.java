@@ -41,6 +41,11 @@ public interface Scheduler {
     return this;
   }
 
+  /** Returns the number of event-loop threads, without those that replace blocked ones. */
+  default int getThreadCount() {
+    return 1;
+  }
+
   /** Returns the CPU time that the event-loop threads have used, or 0 if it is not measured. */
   default long getLoopCpuNanos() {
     return 0;

@@ -164,6 +164,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     return priorityScheduler == null ? this : priorityScheduler;
   }
 
+  @Override
+  public int getThreadCount() {
+    return threadCount;
+  }
+
   /** Omits what a thread used between the previous call and its end. */
   @Override
   public synchronized long getLoopCpuNanos() {

@@ -141,7 +141,9 @@ public final class Task {
       chain.outputEdges.values().forEach(OutputEdge::flushVersions);
     }
     long backgroundStartNanos = scheduler.getNanoTime();
-    worked |= runBackgroundStep();
+    boolean fired = runBackgroundStep();
+    pacer.recordFiring(fired);
+    worked |= fired;
     finishSlice(sliceStartNanos, backgroundStartNanos);
     pacer.finishSlice(hasWorked ? sliceEndNanos - sliceStartNanos : 0, sliceEndNanos);
     hasWorked = false;
@@ -267,7 +269,8 @@ public final class Task {
     boolean worked = input == InputGate.Outcome.CONSUMED_INPUT;
     // A source is the input of the broadcast join in its task.
     boolean pausesSource =
-        chain.source != null && chain.waitLimit != null && !chain.waitLimit.acceptsRecords();
+        pacer.defersInput()
+            || (chain.source != null && chain.waitLimit != null && !chain.waitLimit.acceptsRecords());
     for (int index = pausesSource ? 1 : 0;
         index < chain.operators.size() && !signals.isBlocked();
         index++) {

@@ -9,6 +9,8 @@ import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.pacing.EdgeDemand;
 import io.weir.runtime.pacing.EdgeRule;
 import io.weir.runtime.pacing.FetchRule;
+import io.weir.runtime.pacing.FiringTasks;
+import io.weir.runtime.pacing.ReadDeferral;
 import io.weir.runtime.pacing.RequestRule;
 import io.weir.runtime.pacing.SourceLoad;
 import io.weir.runtime.pacing.Transfer;
@@ -18,6 +20,7 @@ import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the pacing rules to one task: it requests checkpoints, flushes edges between them, and
@@ -42,6 +45,10 @@ final class TaskPacer {
   private final RequestRule requestRule;
   private final boolean hasDirectOutput;
   private final List<PacedEdge> edges = new ArrayList<>();
+  private final FiringTasks firingTasks;
+
+  /** Null unless the task has a source. */
+  private final @Nullable ReadDeferral readDeferral;
 
   /** The checkpoint of the latest snapshot. An attempt's first checkpoint needs no request. */
   private volatile long snapshotId;
@@ -51,6 +58,12 @@ final class TaskPacer {
   private boolean reportedFinished;
   private boolean replaying;
   private boolean hasFired;
+  private boolean firing;
+
+  /** True if the source has deferred its input since the latest snapshot. */
+  private boolean hasDeferred;
+
+  private SourceLoad lastLoad = SourceLoad.NONE;
   private boolean pausedForMemory;
   private long nextYieldNanos;
   private long eagerFlushIntervalNanos;
@@ -73,6 +86,15 @@ final class TaskPacer {
     chain.outputEdges.forEach(this::addEdge);
     hasDirectOutput =
         chain.source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
+    firingTasks = setup.host().getFiringTasks();
+    readDeferral =
+        chain.source == null
+            ? null
+            : new ReadDeferral(
+                edges.stream().map(PacedEdge::demand).toList(),
+                firingTasks,
+                setup.context().wakeUp(),
+                timerNanos);
   }
 
   long getSnapshotId() {
@@ -116,6 +138,24 @@ final class TaskPacer {
   /** Returns true if firing waits for the next snapshot, which its output has requested. */
   boolean isBudgetExhausted() {
     return hasFired && hasRequested() && countOutputBytes() > budgetEndBytes;
+  }
+
+  /** Returns true if the source leaves the threads to the tasks that fire windows. */
+  boolean defersInput() {
+    boolean defers =
+        readDeferral != null && readDeferral.getRemainingNanos(scheduler.getNanoTime()) > 0;
+    hasDeferred |= defers;
+    return defers;
+  }
+
+  /** Takes whether the latest slice has fired windows or packed their output. */
+  void recordFiring(boolean newFiring) {
+    if (newFiring && !firing) {
+      firingTasks.addTask();
+    } else if (firing && !newFiring) {
+      firingTasks.removeTask();
+    }
+    firing = newFiring;
   }
 
   /**
@@ -168,6 +208,11 @@ final class TaskPacer {
       } else {
         chain.source.setFetchInterval(FetchRule.computeWindowedInterval(millisUntilClose));
       }
+    }
+    if (readDeferral != null) {
+      readDeferral.recordTime(chain.operators.getLast().getOutputTime(), nowNanos);
+      long deferralNanos = readDeferral.getRemainingNanos(nowNanos);
+      delayNanos = deferralNanos == 0 ? delayNanos : Math.min(delayNanos, deferralNanos);
     }
     if (!hasRequested()) {
       long requestDelayNanos = needsSnapshot() ? 0 : requestRule.getRequestDelayNanos(nowNanos);
@@ -249,15 +294,19 @@ final class TaskPacer {
   private SourceLoad measureLoad(SourceOperator source) {
     long offsetCount = source.sumOffsets() - snapshotInputPosition;
     snapshotInputPosition += offsetCount;
-    var load =
-        SourceLoad.describeTask(
-            offsetCount,
-            source.getReadableLag(),
-            source.getMaxLogTime(),
-            source.findLiveLogTime(),
-            scheduler.getEpochMillis());
-    replaying = load.replayingTaskCount() > 0;
-    return load;
+    // The lag of deferred input is no backlog, whose longer interval would delay the close.
+    if (!hasDeferred) {
+      lastLoad =
+          SourceLoad.describeTask(
+              offsetCount,
+              source.getReadableLag(),
+              source.getMaxLogTime(),
+              source.findLiveLogTime(),
+              scheduler.getEpochMillis());
+    }
+    hasDeferred = false;
+    replaying = lastLoad.replayingTaskCount() > 0;
+    return lastLoad;
   }
 
   private long countOutputBytes() {

@@ -8,4 +8,11 @@
   </parent>
   <artifactId>weir-api</artifactId>
   <description>The job API and the connector, transport and store interfaces.</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+      <version>2.6.0</version>
+    </dependency>
+  </dependencies>
 </project>

@@ -19,8 +19,11 @@ final class BatchRepacker {
   /** No batch of several records is larger before compression. */
   static final int MAX_UNCOMPRESSED_BYTES = 1024 * 1024;
 
-  /** Compressing a larger batch again costs more time than its own request does. */
-  private static final int MAX_MERGED_INPUT_BYTES = 16 * 1024;
+  /** Compressing the batches of a larger request again costs more time than that request does. */
+  private static final int EFFICIENT_REQUEST_BYTES = 16 * 1024;
+
+  /** A smaller batch costs the broker and the consumers more time than its compression does. */
+  private static final int EFFICIENT_BATCH_BYTES = 4 * 1024;
 
   private final Compression compression;
   private final int maxBatchBytes;
@@ -37,11 +40,17 @@ final class BatchRepacker {
     return maxUncompressedBytes;
   }
 
-  /** Returns batches with the same records in the same order. */
-  List<ByteBuffer> repackBatches(List<ByteBuffer> batches) throws IOException {
+  /**
+   * Returns batches with the same records in the same order.
+   *
+   * @param partitionsPerRequest the number of partitions whose batches share this one's requests
+   */
+  List<ByteBuffer> repackBatches(List<ByteBuffer> batches, int partitionsPerRequest)
+      throws IOException {
+    int minBytes = Math.max(EFFICIENT_BATCH_BYTES, EFFICIENT_REQUEST_BYTES / partitionsPerRequest);
     var result = new ArrayList<ByteBuffer>();
     for (int start = 0, end = 1; start < batches.size(); start = end++) {
-      while (end < batches.size() && canMerge(batches.get(start), batches.get(end))) {
+      while (end < batches.size() && canMerge(batches.get(start), batches.get(end), minBytes)) {
         end++;
       }
       List<ByteBuffer> run = batches.subList(start, end);
@@ -63,9 +72,9 @@ final class BatchRepacker {
         Math.ceilDiv(BatchFormat.getRecordCount(batch), partCount));
   }
 
-  private static boolean canMerge(ByteBuffer first, ByteBuffer second) {
-    return first.remaining() < MAX_MERGED_INPUT_BYTES
-        && second.remaining() < MAX_MERGED_INPUT_BYTES
+  private static boolean canMerge(ByteBuffer first, ByteBuffer second, int minBytes) {
+    return first.remaining() < minBytes
+        && second.remaining() < minBytes
         && BatchFormat.hasOwnTimestamps(first) == BatchFormat.hasOwnTimestamps(second);
   }
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,11 @@ final class ChunkWriter {
             .add(batch.bytes());
       }
     }
+    var partitionCounts = new HashMap<Node, Integer>();
+    batches.keySet().forEach(partition -> partitionCounts.merge(transactions.getLeader(partition), 1, Integer::sum));
     for (var entry : batches.entrySet()) {
-      entry.setValue(repacker.repackBatches(entry.getValue()));
+      int partitionCount = requireNonNull(partitionCounts.get(transactions.getLeader(entry.getKey())));
+      entry.setValue(repacker.repackBatches(entry.getValue(), partitionCount));
       offsets.addPartition(entry.getKey().partition());
     }
     TopicPartition progressPartition = transactions.getProgressPartition();

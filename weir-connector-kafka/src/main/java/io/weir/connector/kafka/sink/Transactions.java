@@ -348,7 +348,7 @@ final class Transactions {
     }
   }
 
-  private Node getLeader(TopicPartition partition) {
+  Node getLeader(TopicPartition partition) {
     Node leader = leaders.get(partition);
     if (leader == null) {
       throw new IllegalStateException(

@@ -10,8 +10,9 @@ import org.agrona.UnsafeApi;
 /** Little-endian access to primitives in byte arrays. */
 public final class Bytes {
   /**
-   * True in a node, with the same bounds checks. A {@link VarHandle} access is ten calls until C2 has
-   * compiled its caller, and hundreds of bytecodes in each compilation. See journal/cold-start.md.
+   * True in a node, with the same bounds checks. A {@link VarHandle} access is ten calls until C2
+   * has compiled its caller, and hundreds of bytecodes in each compilation. See
+   * journal/cold-start.md.
    */
   private static final boolean USES_UNSAFE =
       Object.class.getModule().isOpen("jdk.internal.misc", Bytes.class.getModule())

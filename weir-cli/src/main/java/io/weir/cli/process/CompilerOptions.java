@@ -45,6 +45,10 @@ final class CompilerOptions {
       List.of(
           "advanceCheckpoint",
           "checkRecord",
+          "copyEntries",
+          "finishBatch",
+          "prefetchEntries",
+          "transferColumn",
           "fillBuffer",
           "findValues",
           "skipRecordsBeforeStart",
@@ -72,15 +76,20 @@ final class CompilerOptions {
       List.of(
           "codec.GeneratedEncodedValueMerger*::mergeEncoded",
           "codec.json.GeneratedEncoder*::encodeValue",
+          "connector.kafka.client.BatchWriter::addRecord",
           "runtime.edge.SinkEdge::writeRecord",
           "state.keyed.Drain::pollEntry",
           "state.keyed.Layers::getValue",
           "state.keyed.Namespace::appendElements",
+          "state.keyed.Namespace::mergeValue",
+          "state.keyed.Namespace::replaceEntry",
           "state.memory.HashIndex::insertSlot",
+          "state.memory.MemoryTable::allocateEntry",
           "state.memory.MemoryTable::writeEntry",
           "state.memory.NativeMemory::allocateBytes",
           "state.memory.NativeMemory::fillBytes",
-          "state.memory.NativeMemory::freeBytes");
+          "state.memory.NativeMemory::freeBytes",
+          "state.memory.UndoLog::recordEntry");
 
   private CompilerOptions() {}
 

@@ -270,7 +270,9 @@ public final class Task {
     // A source is the input of the broadcast join in its task.
     boolean pausesSource =
         pacer.defersInput()
-            || (chain.source != null && chain.waitLimit != null && !chain.waitLimit.acceptsRecords());
+            || (chain.source != null
+                && chain.waitLimit != null
+                && !chain.waitLimit.acceptsRecords());
     for (int index = pausesSource ? 1 : 0;
         index < chain.operators.size() && !signals.isBlocked();
         index++) {

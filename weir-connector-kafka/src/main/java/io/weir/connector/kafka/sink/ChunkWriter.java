@@ -73,9 +73,13 @@ final class ChunkWriter {
       }
     }
     var partitionCounts = new HashMap<Node, Integer>();
-    batches.keySet().forEach(partition -> partitionCounts.merge(transactions.getLeader(partition), 1, Integer::sum));
+    batches
+        .keySet()
+        .forEach(
+            partition -> partitionCounts.merge(transactions.getLeader(partition), 1, Integer::sum));
     for (var entry : batches.entrySet()) {
-      int partitionCount = requireNonNull(partitionCounts.get(transactions.getLeader(entry.getKey())));
+      int partitionCount =
+          requireNonNull(partitionCounts.get(transactions.getLeader(entry.getKey())));
       entry.setValue(repacker.repackBatches(entry.getValue(), partitionCount));
       offsets.addPartition(entry.getKey().partition());
     }

@@ -51,7 +51,8 @@ final class BatchRepackerTest {
 
     var actual = new ArrayList<String>();
     for (ByteBuffer bytes :
-        new BatchRepacker(compression, maxBatchBytes, maxUncompressedBytes).repackBatches(staged, 1 + random.nextInt(8))) {
+        new BatchRepacker(compression, maxBatchBytes, maxUncompressedBytes)
+            .repackBatches(staged, 1 + random.nextInt(8))) {
       var batch = MemoryRecords.readableRecords(bytes).firstBatch();
       batch.ensureValid();
       int uncompressedBytes = BatchFormat.RECORDS;
@@ -75,7 +76,8 @@ final class BatchRepackerTest {
     var repacker =
         new BatchRepacker(Compression.NONE, 1 << 20, BatchRepacker.MAX_UNCOMPRESSED_BYTES);
 
-    assertThat(repacker.repackBatches(Collections.nCopies(8000, createBatch("lz4", List.of("a"))), 1))
+    assertThat(
+            repacker.repackBatches(Collections.nCopies(8000, createBatch("lz4", List.of("a"))), 1))
         .extracting(BatchFormat::getRecordCount)
         .containsExactly(8000);
   }
@@ -84,7 +86,8 @@ final class BatchRepackerTest {
   void keepsBatchesThatFillARequestTogetherWithThoseOfOtherPartitions() throws IOException {
     var repacker =
         new BatchRepacker(Compression.NONE, 1 << 20, BatchRepacker.MAX_UNCOMPRESSED_BYTES);
-    List<ByteBuffer> staged = Collections.nCopies(3, createBatch("none", List.of("a".repeat(6000))));
+    List<ByteBuffer> staged =
+        Collections.nCopies(3, createBatch("none", List.of("a".repeat(6000))));
 
     assertThat(repacker.repackBatches(staged, 2)).hasSize(1);
     assertThat(repacker.repackBatches(staged, 3)).isEqualTo(staged);

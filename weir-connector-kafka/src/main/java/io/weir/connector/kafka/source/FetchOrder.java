@@ -36,9 +36,9 @@ final class FetchOrder {
     share = new FetchShare();
   }
 
-  /** Returns the part of {@code maxBytes} that a backlog may occupy. Thread-safe. */
+  /** Returns the part of the queue's {@code maxBytes} below which a fetch starts. Thread-safe. */
   long limitBytes(long maxBytes) {
-    return share instanceof FetchShare fair ? Math.min(maxBytes, fair.getLimitBytes()) : maxBytes;
+    return share instanceof FetchShare fair ? Math.min(maxBytes, 2L * fair.getShareBytes()) : maxBytes;
   }
 
   /**
@@ -50,7 +50,7 @@ final class FetchOrder {
       List<PartitionCursor> readable, boolean hasCapacity, long nowNanos) {
     this.hasCapacity = hasCapacity;
     if (share instanceof FetchShare fair) {
-      fair.updateState(readable, hasCapacity, nowNanos);
+      fair.recordCapacity(hasCapacity, nowNanos);
     } else {
       maxTime = computeMaxTime(readable, nowNanos);
     }
@@ -101,7 +101,7 @@ final class FetchOrder {
    */
   void sortCursors(List<PartitionCursor> selected) {
     if (share instanceof FetchShare fair) {
-      fair.sortCursors(selected);
+      fair.startRequest(selected);
       return;
     }
     Collections.rotate(selected, rotation++);
@@ -116,7 +116,7 @@ final class FetchOrder {
     if (isAhead(cursor) || !hasCapacity) {
       return SAMPLE_BYTES;
     }
-    return cursor.isInBacklog() ? (int) limitBytes(maxBytes) : maxBytes;
+    return share instanceof FetchShare fair ? Math.min(maxBytes, fair.getShareBytes()) : maxBytes;
   }
 
   private static long computeMaxTime(List<PartitionCursor> readable, long nowNanos) {

@@ -38,7 +38,6 @@ final class FetchOrderTest {
       List<PartitionCursor> selected = order.selectCursors(List.of(behind, ahead, live), true, 0);
       order.sortCursors(selected);
       assertThat(selected).hasSize(3).startsWith(live);
-      assertThat(order.getPartitionBytes(live, 1 << 20)).isEqualTo(1 << 20);
       firstBacklogs.add(selected.get(1));
     }
     assertThat(firstBacklogs).filteredOn(behind::equals).hasSize(3);
@@ -53,11 +52,21 @@ final class FetchOrderTest {
       long nowNanos = 0;
       for (int fetch = 0; fetch < 20; fetch++) {
         var _ = order.selectCursors(cursors, false, nowNanos);
-        nowNanos += TimeUnit.MILLISECONDS.toNanos(order.limitBytes(1 << 22) / bytesPerMillisecond);
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(order.getPartitionBytes(behind, 1 << 22) / bytesPerMillisecond);
         order.sortCursors(order.selectCursors(cursors, true, nowNanos));
       }
       assertThat(order.getPartitionBytes(behind, 1 << 22) / bytesPerMillisecond).isBetween(25, 50);
     }
+  }
+
+  @Test
+  void keepsASmallShareForTheStartOfABurst() {
+    order.requestFairReads();
+    behind.unfetchedCount = 0;
+    for (int fetch = 0; fetch < 20; fetch++) {
+      order.sortCursors(order.selectCursors(List.of(behind), true, fetch));
+    }
+    assertThat(order.getPartitionBytes(behind, 1 << 22)).isLessThan(1 << 16);
   }
 
   private static PartitionCursor createBacklog(int partition, long timestamp) {

@@ -82,7 +82,7 @@ final class PlacementSimulationTest {
 
   @Test
   void leavesSlowWorkerForDoublingPeriodsAcrossLeaders() {
-    workers.get(1).nanosPerRecord = 9000;
+    workers.get(1).load.nanosPerRecord = 9000;
     advanceClock(15_000);
     assertThat(attempt).isEqualTo(1);
     advanceClock(25_000);
@@ -92,24 +92,44 @@ final class PlacementSimulationTest {
     assertThat(attempt).isEqualTo(2);
     advanceClock(20 * MINUTE_MILLIS);
     assertThat(attempt).as("the attempt after one return to the worker").isEqualTo(4);
-    workers.get(1).nanosPerRecord = 1000;
+    workers.get(1).load.nanosPerRecord = 1000;
     advanceClock(5 * MINUTE_MILLIS);
     assertThat(listTaskCounts()).containsExactly(3, 3, 3, 3);
     assertThat(attempt).isEqualTo(5);
   }
 
   @Test
-  void excludesAtMostOneOfFourWorkersAsSlow() {
-    workers.get(1).nanosPerRecord = 9000;
-    workers.get(2).nanosPerRecord = 9000;
+  void leavesSeveralSlowWorkersInOneMove() {
+    workers.get(1).load.nanosPerRecord = 9000;
+    workers.get(2).load.nanosPerRecord = 9000;
     advanceClock(5 * MINUTE_MILLIS);
-    assertThat(listTaskCounts()).containsExactlyInAnyOrder(4, 0, 4, 4);
+    assertThat(listTaskCounts()).containsExactly(6, 0, 0, 6);
     assertThat(attempt).isEqualTo(2);
   }
 
   @Test
+  void keepsASlowWorkerIfTheOthersHaveNoRoom() {
+    workers.forEach(worker -> worker.load.nanosPerRecord = 2500);
+    workers.get(1).load.nanosPerRecord = 9000;
+    advanceClock(5 * MINUTE_MILLIS);
+    assertThat(attempt).isEqualTo(1);
+  }
+
+  @Test
+  void keepsASlowWorkerThatKeepsUpOrRecoversInTime() {
+    workers.forEach(worker -> worker.load.nanosPerRecord = 100);
+    for (int count = 0; count < 10; count++) {
+      workers.get(1).load.nanosPerRecord = 9000;
+      advanceClock(12_000);
+      workers.get(1).load.nanosPerRecord = 1000;
+      advanceClock(count == 0 ? MINUTE_MILLIS : 6000);
+    }
+    assertThat(attempt).isEqualTo(1);
+  }
+
+  @Test
   void returnsToSlowWorkerIfNoOtherRemains() {
-    workers.get(1).nanosPerRecord = 9000;
+    workers.get(1).load.nanosPerRecord = 9000;
     advanceClock(MINUTE_MILLIS);
     Stream.of(0, 2, 3).forEach(index -> nodes.get("worker-" + index).killNode());
     advanceClock(10_000);

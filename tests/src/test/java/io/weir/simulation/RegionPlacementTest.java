@@ -86,7 +86,7 @@ final class RegionPlacementTest {
     submitJob(10, 3, 60, Map.of(ScriptedWorker.REGION_PARAMETER, "8"));
     assertThat(getDeployment(true).placement().workers()).hasSize(expectedWorkerCount);
 
-    workers.values().forEach(worker -> worker.nanosPerRecord = 10);
+    workers.values().forEach(worker -> worker.load.nanosPerRecord = 10);
     advanceClock(400_000);
     assertThat(getDeployment(true).placement().workers()).hasSize(expectedWorkerCount);
   }
@@ -298,20 +298,24 @@ final class RegionPlacementTest {
   }
 
   @Test
-  void scalesWithTheLoadUpToOneThreadPerTask() {
+  void scalesWithTheLoadInOneStepUpToOneThreadPerTask() {
     startJob(12, 1, 88, 4);
     assertThat(getDeployment(true).placement().workers()).hasSize(1);
 
-    workers.values().forEach(worker -> worker.nanosPerRecord *= 10);
-    advanceClock(15_000);
+    workers.values().forEach(worker -> worker.load.nanosPerRecord *= 9);
+    advanceClock(6000);
     assertThat(listAttempts()).containsExactly(1, 1);
+    advanceClock(6000);
+    assertThat(getDeployment(true).placement().workers()).hasSize(4);
+    workers.values().forEach(worker -> worker.load.nanosPerRecord = 5000);
     advanceClock(50_000);
+    assertThat(getDeployment(true).attempt()).isEqualTo(2);
     assertThat(getDeployment(true).placement().workers())
         .hasSize(4)
         .doesNotContainAnyElementsOf(getDeployment(false).placement().workers());
     assertStablePlacement();
 
-    workers.values().forEach(worker -> worker.nanosPerRecord = 500);
+    workers.values().forEach(worker -> worker.load.nanosPerRecord = 500);
     advanceClock(700_000);
     assertThat(getDeployment(true).placement().workers()).hasSize(1);
     assertThat(getDeployment(false).placement().workers()).hasSize(11);
@@ -321,8 +325,8 @@ final class RegionPlacementTest {
   void scalesOutWhileIdleSourcesFallBehindAndKeepsThoseWorkers() {
     startJob(12, 1, 88, 4);
     for (ScriptedWorker worker : workers.values()) {
-      worker.nanosPerRecord = 100;
-      worker.minWorkerCountWithoutLag = 2;
+      worker.load.nanosPerRecord = 100;
+      worker.load.maxReadRate = 3.2 * ScriptedLoad.RECORDS_PER_SECOND;
     }
     advanceClock(40_000);
     assertThat(getDeployment(true).placement().workers()).hasSize(2);
@@ -339,7 +343,7 @@ final class RegionPlacementTest {
         88,
         Map.of(
             ScriptedWorker.REGION_PARAMETER, "4", RuntimeParameters.SMALL_REGION_MIN_WORKERS, "3"));
-    workers.values().forEach(worker -> worker.nanosPerRecord = 100);
+    workers.values().forEach(worker -> worker.load.nanosPerRecord = 100);
     advanceClock(400_000);
     assertThat(getDeployment(true).placement().workers()).hasSize(3);
     assertThat(listAttempts()).containsExactly(1, 1);
@@ -349,15 +353,14 @@ final class RegionPlacementTest {
   void scalesWithinOneMachineOnlyWhileItsThreadsGetCpuTime() {
     tcpHosts = _ -> "127.0.0.1";
     startJob(6, 1, 60, 2);
-    workers.values().forEach(worker -> worker.nanosPerRecord *= 10);
+    ScriptedLoad load = workers.get(getSmallWorker().id()).load;
+    load.cpuShare = 0.1;
     advanceClock(60_000);
     assertThat(listAttempts()).containsExactly(1, 1);
 
-    SimulatedNode smallNode = nodes.get(getSmallWorker().id());
-    for (int second = 0; second < 30; second++) {
-      smallNode.loopCpuNanos += TimeUnit.SECONDS.toNanos(2);
-      advanceClock(1000);
-    }
+    load.cpuShare = 1;
+    load.nanosPerRecord *= 10;
+    advanceClock(30_000);
     assertThat(getDeployment(true).placement().workers()).hasSize(2);
   }
 

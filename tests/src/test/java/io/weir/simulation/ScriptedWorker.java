@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A worker whose tasks only report counters. They never reach a checkpoint by themselves. */
@@ -32,14 +33,10 @@ final class ScriptedWorker implements JobHost {
   /** The parallelism of a declared region. Without it, the job has only its main region. */
   static final String REGION_PARAMETER = "region-parallelism";
 
-  private static final long RECORDS_PER_SECOND = 100_000;
+  /** Makes the main region's vertex a source, which has a lag. */
+  static final String MAIN_SOURCE_PARAMETER = "main-source";
 
-  /** The time per record of each task. Above 4,000, a task is saturated. */
-  long nanosPerRecord = 1000;
-
-  /** The source lag grows in a region with fewer workers. */
-  int minWorkerCountWithoutLag = 1;
-
+  final ScriptedLoad load;
   long heapBytes = 1L << 30;
   boolean reachesStore = true;
   boolean reachesConnectors = true;
@@ -58,11 +55,11 @@ final class ScriptedWorker implements JobHost {
   private final CoordinatorSession session;
   private final Map<String, Deployment> deployments = new TreeMap<>();
   private final Map<String, Long> alignedRequestIds = new TreeMap<>();
-  private long reportCount;
-  private long busyNanos;
 
   ScriptedWorker(SimulatedNode node, List<String> coordinatorIds) {
     this.node = node;
+    load = new ScriptedLoad(node.getNanoTime());
+    node.cpuTimes = load::getCpuTimes;
     session =
         new CoordinatorSession(
             node,
@@ -146,7 +143,7 @@ final class ScriptedWorker implements JobHost {
                 List.of(
                     new JobPlan.Vertex(
                         "vertex",
-                        job.region().isDeclared()
+                        job.region().isDeclared() || job.parameters().containsKey(MAIN_SOURCE_PARAMETER)
                             ? JobPlan.VertexKind.SOURCE
                             : JobPlan.VertexKind.KEYED,
                         job.region().isDeclared()
@@ -233,44 +230,28 @@ final class ScriptedWorker implements JobHost {
     halted = false;
   }
 
-  /** The session calls this once per second. */
   @Override
   public void suspendCheckpoints(String jobId, int attempt) {}
 
   @Override
-  public List<AttemptReport> getReports() {
-    if (deployments.isEmpty()) {
-      return List.of();
-    }
-    reportCount++;
-    busyNanos += RECORDS_PER_SECOND * nanosPerRecord;
-    return deployments.values().stream().map(this::createReport).toList();
+  public void throttleTasks(String jobId, int attempt, double taskShare) {
+    load.throttleShare = taskShare;
   }
 
-  private AttemptReport createReport(Deployment deployment) {
-    List<AttemptReport.TaskReport> tasks =
-        listTaskIndexes(deployment).stream()
-            .map(
-                task ->
-                    new AttemptReport.TaskReport(
-                        0,
-                        task,
-                        reportCount * RECORDS_PER_SECOND,
-                        busyNanos,
-                        0,
-                        node.getNanoTime(),
-                        0,
-                        deployment.placement().workers().size() < minWorkerCountWithoutLag
-                            ? reportCount * RECORDS_PER_SECOND
-                            : 0,
-                        0,
-                        0,
-                        List.of(),
-                        List.of(),
-                        stallCause))
-            .toList();
-    return new AttemptReport(
-        deployment.job().id(), deployment.attempt(), true, 0, 0, tasks, List.of(), false);
+  @Override
+  public List<AttemptReport> getReports() {
+    Map<Deployment, List<AttemptReport.TaskReport>> tasks =
+        load.runTasks(
+            deployments.values().stream()
+                .collect(Collectors.toMap(deployment -> deployment, this::listTaskIndexes)),
+            node.getNanoTime(),
+            stallCause);
+    return deployments.values().stream()
+        .map(
+            each ->
+                new AttemptReport(
+                    each.job().id(), each.attempt(), true, 0, 0, tasks.get(each), List.of(), false))
+        .toList();
   }
 
   private List<Integer> listTaskIndexes(Deployment deployment) {

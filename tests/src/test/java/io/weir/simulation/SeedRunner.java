@@ -19,7 +19,7 @@ final class SeedRunner {
     String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
         switch (selection) {
-          case "checkpoint-log", "store-outage", "wait-limit", "zones", "moves", "sink-matching" ->
+          case "checkpoint-log", "store-outage", "wait-limit", "zones", "moves", "load", "sink-matching" ->
               List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
@@ -65,6 +65,9 @@ final class SeedRunner {
               if (selection.isEmpty() || selection.equals("moves")) {
                 eventCount.addAndGet(
                     new Simulation(seed, directory, RegionJob::createWithCounters).runWithMoves());
+              }
+              if (selection.isEmpty() || selection.equals("load")) {
+                LoadScenario.checkSettling(seed);
               }
               if (selection.equals("sink-matching")) {
                 runSinkMatching(seed, directory.resolve("seed-" + seed));

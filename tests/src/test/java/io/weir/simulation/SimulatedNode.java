@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import io.weir.protocol.concurrent.CpuTimes;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.MessageReceiver;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One simulated process: its scheduler and its links, which can be paused, cut and killed. */
 final class SimulatedNode implements Scheduler, Network {
@@ -39,11 +41,15 @@ final class SimulatedNode implements Scheduler, Network {
   Consumer<byte[]> messageListener = _ -> {};
 
   long pausedUntilNanos;
+
+  /** True while the node's pauses are shorter than the interval of its peers' probes. */
+  boolean pausesBriefly;
+
   long slowUntilNanos;
   long storeOutageUntilNanos;
   long maxObjectBytes = Long.MAX_VALUE;
   boolean reachesCheckpointLogs = true;
-  long loopCpuNanos;
+  Supplier<CpuTimes> cpuTimes = Scheduler.super::getCpuTimes;
   long clockOffsetMillis;
   boolean alive = true;
 
@@ -76,8 +82,8 @@ final class SimulatedNode implements Scheduler, Network {
   }
 
   @Override
-  public long getLoopCpuNanos() {
-    return loopCpuNanos;
+  public CpuTimes getCpuTimes() {
+    return cpuTimes.get();
   }
 
   void killNode() {
@@ -249,7 +255,7 @@ final class SimulatedNode implements Scheduler, Network {
     void probePeer() {
       flushMessages();
       silenceMillis =
-          Math.max(getBlockedUntil(), target.cutUntilNanos.getOrDefault(address.id(), 0L))
+          Math.max(target.pausesBriefly ? cutUntilNanos.getOrDefault(peer.id(), 0L) : getBlockedUntil(), target.cutUntilNanos.getOrDefault(address.id(), 0L))
                   > queue.getNanos()
               ? silenceMillis + PROBE_MILLIS
               : 0;

@@ -169,6 +169,11 @@ final class PrometheusMetrics {
         "The region's failed attempts in the last 10 minutes, up to 8.",
         labels,
         region.recentFailureCount());
+    addSample(
+        "region_missing_cores",
+        "The cores that the region lacks to keep up with its input.",
+        labels,
+        region.missingCores());
     job.checkpoints().reversed().stream()
         .filter(
             checkpoint ->

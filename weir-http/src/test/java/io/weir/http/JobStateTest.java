@@ -27,6 +27,7 @@ final class JobStateTest {
             CheckpointIds.getFirstId(committedAttempt),
             0L,
             null,
+            0,
             running.reports());
     assertThat(new ClusterMonitor(() -> 0).createSnapshot(starting).status().state())
         .isEqualTo(expected);

@@ -42,6 +42,7 @@ final class PrometheusMetricsTest {
                 view.committedCheckpointId(),
                 0L,
                 null,
+                0,
                 view.reports()));
   }
 }

@@ -106,6 +106,7 @@ final class SampleJob {
         checkpointId,
         silent ? null : Long.valueOf(250),
         stallCause,
+        0,
         silent ? Collections.nCopies(parallelism, null) : reports);
   }
 

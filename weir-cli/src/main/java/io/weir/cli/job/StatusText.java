@@ -44,6 +44,16 @@ final class StatusText {
                       : formatMillis(status.commitAgeMillis()) + " ago",
                   formatCount(status.sourceLag()),
                   formatMillis(status.watermarkLagMillis())));
+      for (JobStatus.Region region : status.regions()) {
+        if (region.missingCores() > 0) {
+          text.append(
+              "overload: region %s needs %d more %s to keep up with its input\n"
+                  .formatted(
+                      region.name(),
+                      region.missingCores(),
+                      region.missingCores() == 1 ? "core" : "cores"));
+        }
+      }
       if (status.bottleneck() != null) {
         text.append("bottleneck: ").append(status.bottleneck().description()).append('\n');
       }

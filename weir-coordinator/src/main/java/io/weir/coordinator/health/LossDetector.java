@@ -223,7 +223,7 @@ public final class LossDetector {
   }
 
   private boolean isHealthy(Worker worker) {
-    return !worker.stalls.isStarved()
+    return !worker.load.isStarved()
         && workers.getMillis() - worker.lastSeenMillis <= 2 * MAX_REGULAR_GAP_MILLIS
         && (workers.getMillis() - worker.responsiveSinceMillis >= PARTITION_MILLIS
             || worker.falseRefusalEndMillis > workers.getMillis());

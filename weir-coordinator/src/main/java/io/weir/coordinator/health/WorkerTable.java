@@ -80,7 +80,7 @@ public final class WorkerTable {
     /** Until then, it gets tasks only if no other worker can. */
     long starvationEndMillis = Long.MIN_VALUE;
 
-    final StallHistory stalls = new StallHistory();
+    public final WorkerLoad load = new WorkerLoad();
     ControlMessage.Heartbeat heartbeat;
     List<AttemptReport> reports = List.of();
 
@@ -115,6 +115,7 @@ public final class WorkerTable {
   private final CrashHistory crashes = new CrashHistory(this);
 
   private final KeepaliveTable keepalives = new KeepaliveTable(this);
+  private final AbsenceHistory absences = new AbsenceHistory();
   private final Scheduler scheduler;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
 
@@ -134,6 +135,10 @@ public final class WorkerTable {
   public boolean recordHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
     Worker worker =
         workers.computeIfAbsent(sender, _ -> new Worker(sender, getMillis(), heartbeat));
+    if (latestById.get(sender.id()) instanceof Worker latest
+        && (!latest.address.equals(sender) || !isResponsive(latest))) {
+      absences.recordAbsence(sender.id(), getMillis());
+    }
     if (!isResponsive(worker)) {
       worker.responsiveSinceMillis = getMillis();
     }
@@ -146,9 +151,9 @@ public final class WorkerTable {
     worker.lastSeenMillis = getMillis();
     latestById.put(sender.id(), worker);
     worker.heartbeat = heartbeat;
-    worker.stalls.recordScore(heartbeat.stallScore(), getMillis());
+    worker.load.recordHeartbeat(heartbeat, getMillis());
     if (worker.starvationEndMillis >= getMillis() && isStarved(sender)) {
-      worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS;
+      extendStarvation(worker);
     }
     worker.reports = heartbeat.reports().isEmpty() ? worker.reports : heartbeat.reports();
     ended.remove(sender);
@@ -239,6 +244,16 @@ public final class WorkerTable {
         .toList();
   }
 
+  /** Like {@link #listStable}, with a duration that doubles for each further absence of a worker. */
+  public List<Worker> listTrusted(long durationMillis) {
+    return listAvailable().stream()
+        .filter(
+            worker ->
+                getMillis() - worker.responsiveSinceMillis
+                    > absences.scaleDelay(worker.address.id(), durationMillis))
+        .toList();
+  }
+
   public List<NodeAddress> listAvailableAddresses() {
     return listAvailable().stream().map(worker -> worker.address).toList();
   }
@@ -294,31 +309,14 @@ public final class WorkerTable {
 
   public boolean isStarved(NodeAddress address) {
     Worker worker = workers.get(address);
-    return worker != null && worker.stalls.isStarved();
+    return worker != null && worker.load.isStarved();
   }
 
   /**
    * Makes the starved workers, and those with stalls on the same hosts, unavailable until they have
-   * run normally for 30 s. Returns false, and does nothing, unless {@code address} is starved and
-   * at least half of all workers have no recent stalls. If those share its machine, its starvation
-   * must be persistent: an overloaded machine stalls its processes in turn.
+   * run normally for 30 s, or longer after earlier absences.
    */
-  public boolean avoidStarvedWorkers(NodeAddress address) {
-    Worker suspect = workers.get(address);
-    if (suspect == null || !suspect.stalls.isStarved()) {
-      return false;
-    }
-    List<NodeAddress> healthy =
-        listAvailable().stream()
-            .filter(worker -> !worker.stalls.hasRecentStall(getMillis()))
-            .map(worker -> worker.address)
-            .toList();
-    if (healthy.isEmpty()
-        || 2L * healthy.size() < countResponsive()
-        || (healthy.stream().allMatch(address::sharesMachineWith)
-            && !suspect.stalls.isPersistentlyStarved())) {
-      return false;
-    }
+  public void avoidStarvedWorkers() {
     Set<String> starvedHosts =
         workers.keySet().stream()
             .filter(this::isStarved)
@@ -329,8 +327,15 @@ public final class WorkerTable {
             worker ->
                 worker.heartbeat.stallScore() > 0
                     && starvedHosts.contains(worker.address.hostLabel()))
-        .forEach(worker -> worker.starvationEndMillis = getMillis() + QUARANTINE_MILLIS);
-    return true;
+        .forEach(this::extendStarvation);
+  }
+
+  private void extendStarvation(Worker worker) {
+    String id = worker.address.id();
+    if (worker.starvationEndMillis < getMillis()) {
+      absences.recordAbsence(id, getMillis());
+    }
+    worker.starvationEndMillis = getMillis() + absences.scaleDelay(id, QUARANTINE_MILLIS);
   }
 
   public @Nullable Worker getWorker(NodeAddress address) {

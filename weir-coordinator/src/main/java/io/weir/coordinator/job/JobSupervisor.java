@@ -351,6 +351,7 @@ public final class JobSupervisor implements ParentJob {
         status.committedCheckpointId(),
         status.commitAgeMillis(),
         Optional.ofNullable(findRefusal()).or(status::stallCause).orElse(null),
+        status.missingCores(),
         status.reports().reports(),
         status.standbys(),
         List.of());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitAgeMillis the time since the job last committed or had nothing to commit, or null if
  *     this leader has seen neither
  * @param stallCause why a job that should run makes no progress, or null
+ * @param missingCores the cores that the job lacks to keep up with its input
  * @param reports by worker index; null where none has arrived, or the worker is silent
  * @param standbys the workers that are prepared to take over the tasks of a failed one
  * @param regions empty unless the job has several; {@code record} and {@code reports} are then
@@ -25,6 +26,7 @@ public record JobView(
     long committedCheckpointId,
     @Nullable Long commitAgeMillis,
     @Nullable String stallCause,
+    int missingCores,
     List<@Nullable AttemptReport> reports,
     List<NodeAddress> standbys,
     List<JobView> regions) {
@@ -35,6 +37,7 @@ public record JobView(
       long committedCheckpointId,
       @Nullable Long commitAgeMillis,
       @Nullable String stallCause,
+      int missingCores,
       List<@Nullable AttemptReport> reports) {
     this(
         record,
@@ -42,6 +45,7 @@ public record JobView(
         committedCheckpointId,
         commitAgeMillis,
         stallCause,
+        missingCores,
         reports,
         List.of(),
         List.of());
@@ -76,6 +80,7 @@ public record JobView(
                 .map(region -> "region " + region.getRegionName() + ": " + region.stallCause)
                 .findFirst()
                 .orElse(null),
+            regions.stream().mapToInt(JobView::missingCores).sum(),
             main.reports,
             main.standbys,
             regions);

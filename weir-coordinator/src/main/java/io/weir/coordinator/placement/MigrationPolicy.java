@@ -1,8 +1,7 @@
 package io.weir.coordinator.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.coordinator.health.WorkerDraining;
+import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.job.Deployment;
@@ -11,13 +10,9 @@ import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Decides when the tasks of one attempt move to other workers without a failure. */
 public final class MigrationPolicy {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MigrationPolicy.class);
-
   /**
    * How long a job that has lost all its workers waits for as many as it had, after the last one
    * appeared.
@@ -32,56 +27,49 @@ public final class MigrationPolicy {
   /** Lets the workers of one drain request report, so that their tasks move together. */
   private static final long EXCLUSION_DELAY_MILLIS = 200;
 
-  /**
-   * At most one worker in this many is excluded as slow, in case the cause moves with the tasks.
-   */
-  private static final int WORKERS_PER_SLOW_WORKER = 4;
-
   /** A small region catches up for this long before another region moves without a failure. */
   private static final long CATCH_UP_MILLIS = 5000;
-
-  /**
-   * A region's own backlog can starve each worker that it moves to, and each move adds to the
-   * backlog. So the delay doubles, up to this, while attempts starve from their start.
-   */
-  private static final long MAX_STARVATION_DELAY_MILLIS = 160_000;
 
   /** The check visits every worker and task, and commits wait for it in the mailbox. */
   private static final long POOL_CHECK_MILLIS = 1000;
 
   private final WorkerTable workers;
   private final RegionPlacer placer;
-  private final WorkerDraining draining;
-
   private final Deployment deployment;
   private final List<NodeAddress> members;
-  private final SlowWorkerDetector detector = new SlowWorkerDetector();
-
-  private final RegionScaler scaler;
+  private final PlacementController controller;
+  private final RegionThrottle throttle;
   private final long startMillis;
-  private final long starvationDelayMillis;
-  private long windowStartMillis;
   private long nextPoolCheckMillis;
-  private int requestedWorkerCount;
 
   public MigrationPolicy(
-      WorkerTable workers, RegionPlacer placer, WorkerDraining draining, Deployment deployment) {
+      WorkerTable workers,
+      WorkerLinks links,
+      RegionPlacer placer,
+      WorkerDraining draining,
+      Deployment deployment) {
     this.workers = workers;
     this.placer = placer;
-    this.draining = draining;
-
     this.deployment = deployment;
     this.members = deployment.placement().workers();
-    requestedWorkerCount = members.size();
-    scaler = new RegionScaler(workers, placer, deployment);
+    controller = new PlacementController(workers, placer, draining, deployment);
+    throttle = new RegionThrottle(workers, links, placer, deployment);
     startMillis = workers.getMillis();
-    starvationDelayMillis =
-        Math.max(CATCH_UP_MILLIS, placer.takeStarvationDelayMillis(deployment.job()));
     if (RegionPlacer.isSmall(deployment)) {
       placer.recordSmallStart(deployment.job());
     }
-    windowStartMillis = startMillis;
     nextPoolCheckMillis = startMillis + REBALANCE_MILLIS;
+  }
+
+  /** Call it at each reconciliation of a running attempt, except during a request. */
+  public void evaluateLoad() {
+    throttle.updateShare();
+    controller.evaluateLoad(throttle.isYielding());
+  }
+
+  /** Returns the cores that the region needs to keep up with its input, if no move provides them. */
+  public int getMissingCores() {
+    return controller.getMissingCores();
   }
 
   public long getAttemptMillis() {
@@ -100,21 +88,11 @@ public final class MigrationPolicy {
    * Returns true if a member is drained, slow or starved, and another worker can take its tasks.
    */
   public boolean hasExcludedMember() {
-    if (RegionPlacer.isSmall(deployment)
-        && getAttemptMillis() > starvationDelayMillis
-        && members.stream().anyMatch(workers::avoidStarvedWorkers)) {
-      if (getAttemptMillis() < 2 * starvationDelayMillis + CATCH_UP_MILLIS) {
-        placer.delayNextStarvationMove(
-            deployment.job(), Math.min(2 * starvationDelayMillis, MAX_STARVATION_DELAY_MILLIS));
-      }
-      LOGGER.warn(
-          "a worker of job={} region={} runs less than a third of the time, so its tasks move",
-          deployment.job().name(),
-          deployment.job().region().name());
-      return true;
-    }
     if (isSmallSiblingCatchingUp()) {
       return false;
+    }
+    if (controller.getDecision() instanceof Move.LeaveStarved) {
+      return true;
     }
     List<WorkerTable.Worker> excluded =
         members.stream()
@@ -135,22 +113,16 @@ public final class MigrationPolicy {
   }
 
   /**
-   * Returns true if a small region's load needs another worker count, or if any other region can
+   * Returns true if the region's load needs another placement, or if a region that is not small can
    * use an idle worker or should leave the workers of a small one.
    */
   public boolean needsRebalancing() {
+    if (controller.getDecision() instanceof Move.Change change
+        && !(change instanceof Move.LeaveSlow)) {
+      return !isSmallSiblingCatchingUp();
+    }
     if (RegionPlacer.isSmall(deployment)) {
-      int workerCount = scaler.computeWorkerCount();
-      if (workerCount != requestedWorkerCount) {
-        requestedWorkerCount = workerCount;
-        LOGGER.info(
-            "the load of job={} region={} needs workerCount={}",
-            deployment.job().name(),
-            deployment.job().region().name(),
-            workerCount);
-      }
-      placer.requestWorkerCount(deployment.job(), workerCount);
-      return workerCount != members.size();
+      return false;
     }
     if (workers.getMillis() <= nextPoolCheckMillis) {
       return false;
@@ -159,36 +131,12 @@ public final class MigrationPolicy {
     return !isSmallSiblingCatchingUp()
         && (usesReservedWorker()
             || (workers.countResponsive() > members.size()
-                && canUseMoreWorkers(workers.listStable(REBALANCE_MILLIS))));
+                && canUseMoreWorkers(workers.listTrusted(REBALANCE_MILLIS))));
   }
 
   /** Returns true if a coming rebalancing can add a worker. */
   public boolean hasJoiningWorker() {
     return !RegionPlacer.isSmall(deployment) && canUseMoreWorkers(workers.listAvailable());
-  }
-
-  /** Has a persistently slow member report itself as excluded. */
-  public void excludeSlowWorker() {
-    if (workers.getMillis() - windowStartMillis < SlowWorkerDetector.WINDOW_MILLIS) {
-      return;
-    }
-    windowStartMillis = workers.getMillis();
-    List<Integer> slowIndexes =
-        detector.addWindow(
-            workers.listReports(deployment),
-            index ->
-                requireNonNull(workers.getWorker(members.get(index))).getHeartbeat().threadCount());
-    List<WorkerTable.Worker> responsive = workers.listResponsive();
-    if (!slowIndexes.isEmpty()
-        && WorkerTable.filterByExclusion(responsive, Exclusion.SLOW).size()
-            < Math.max(1, responsive.size() / WORKERS_PER_SLOW_WORKER)) {
-      NodeAddress slow = members.get(slowIndexes.getFirst());
-      LOGGER.warn(
-          "worker={} runs the tasks of job={} at less than a third of its peers' speed, so they move",
-          slow.id(),
-          deployment.job().name());
-      draining.excludeAsSlow(slow);
-    }
   }
 
   private boolean isSmallSiblingCatchingUp() {

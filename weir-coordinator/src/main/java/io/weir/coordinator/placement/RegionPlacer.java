@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,17 +36,10 @@ public final class RegionPlacer {
   private final WorkerTable workerTable;
   private final ReplicatedState state;
 
-  /** By region id, for its next placement. */
-  private final Map<String, Integer> requestedWorkerCounts = new HashMap<>();
+  private final Map<String, PlacementHistory> historiesByRegionId = new HashMap<>();
 
   /** By job name: when an attempt of one of its small regions last started. */
   private final Map<String, Long> smallStartMillis = new HashMap<>();
-
-  /** By region id: the records per second that one worker read while the source lag grew. */
-  private final Map<String, Double> maxReadRates = new HashMap<>();
-
-  /** By region id: how long its next attempt runs before it leaves a starved worker. */
-  private final Map<String, Long> starvationDelayMillis = new HashMap<>();
 
   /**
    * By region id: the workers that {@code ConnectionProber} has found to lack one of its servers.
@@ -86,24 +78,15 @@ public final class RegionPlacer {
     return startMillis != null && workerTable.getMillis() - startMillis < durationMillis;
   }
 
-  void recordMaxReadRate(JobSpec spec, double recordsPerSecond) {
-    maxReadRates.put(spec.id(), recordsPerSecond);
+  PlacementHistory getHistory(JobSpec spec) {
+    return historiesByRegionId.computeIfAbsent(spec.id(), _ -> new PlacementHistory());
   }
 
-  double getMaxReadRate(JobSpec spec) {
-    return maxReadRates.getOrDefault(spec.id(), Double.POSITIVE_INFINITY);
-  }
-
-  void delayNextStarvationMove(JobSpec spec, long delayMillis) {
-    starvationDelayMillis.put(spec.id(), delayMillis);
-  }
-
-  long takeStarvationDelayMillis(JobSpec spec) {
-    return Objects.requireNonNullElse(starvationDelayMillis.remove(spec.id()), 0L);
-  }
-
-  void requestWorkerCount(JobSpec spec, int workerCount) {
-    requestedWorkerCounts.put(spec.id(), workerCount);
+  /** Returns false if the worker stalls, or its threads already wait for processors. */
+  boolean hasSpareCpu(NodeAddress address) {
+    return workerTable.getWorker(address) instanceof WorkerTable.Worker worker
+        && !worker.load.hasRecentStall(workerTable.getMillis())
+        && worker.load.getUsage().cpuShare() >= MovePlanner.MIN_TARGET_CPU_SHARE;
   }
 
   public void markDisconnected(JobSpec spec, NodeAddress worker) {
@@ -147,6 +130,17 @@ public final class RegionPlacer {
         .toList();
   }
 
+  /** Returns the deployments of the job's declared regions other than {@code spec}. */
+  List<Deployment> listDeclaredSiblings(JobSpec spec) {
+    return streamDeployments()
+        .filter(
+            other ->
+                other.job().name().equals(spec.name())
+                    && !other.job().id().equals(spec.id())
+                    && other.job().region().isDeclared())
+        .toList();
+  }
+
   /** Returns those of {@code workers} that a region which is not small can use. */
   static WorkerPool createPool(List<NodeAddress> workers, List<Deployment> siblings) {
     return WorkerPool.excludeReserved(workers, listReserved(siblings));
@@ -173,16 +167,27 @@ public final class RegionPlacer {
     Set<NodeAddress> members =
         previous == null ? Set.of() : Set.copyOf(previous.placement().workers());
     boolean small = isSmall(spec, plan);
+    Move.Change change = previous == null ? null : getHistory(spec).findChange(previous.attempt());
+    int workerCount =
+        switch (change) {
+          case Move.Grow grow -> grow.workerCount();
+          case Move.Shrink shrink -> shrink.workerCount();
+          case null, default -> members.size();
+        };
     WorkerPool pool =
         small
             ? new WorkerPool(
-                selectFewWorkers(spec, plan, workers, members, listReserved(siblings)), List.of())
+                selectFewWorkers(spec, plan, workers, members, listReserved(siblings), workerCount), List.of())
             : createPool(workers, siblings);
     boolean reservationChanges =
         !listReserved(siblings).equals(listReserved(listSmallSiblings(spec)));
     Placement placement;
     if (previous == null) {
       placement = Placer.placeTasks(plan, pool, null);
+    } else if (change instanceof Move.Reassign(Placement reassigned)
+        && !reservationChanges
+        && plan.hasSameTasks(previous.plan())) {
+      placement = Placer.placeTasks(plan, pool, reassigned);
     } else if (small || rebalance || reservationChanges || !plan.hasSameTasks(previous.plan())) {
       placement = Placer.rebalanceTasks(plan, pool, previous.plan(), previous.placement());
     } else {
@@ -197,7 +202,7 @@ public final class RegionPlacer {
       Deployment deployment, NodeAddress member, List<NodeAddress> candidates) {
     Set<NodeAddress> reserved = listReserved(listSmallSiblings(deployment.job()));
     return selectFewWorkers(
-            deployment.job(), deployment.plan(), candidates, Set.of(member), reserved)
+            deployment.job(), deployment.plan(), candidates, Set.of(member), reserved, 1)
         .getFirst();
   }
 
@@ -212,7 +217,8 @@ public final class RegionPlacer {
       JobPlan plan,
       List<NodeAddress> workers,
       Set<NodeAddress> members,
-      Set<NodeAddress> reserved) {
+      Set<NodeAddress> reserved,
+      int requestedCount) {
     var usedHosts = new HashSet<String>();
     members.forEach(member -> usedHosts.add(member.hostLabel()));
     Map<NodeAddress, Integer> warmScores =
@@ -232,6 +238,7 @@ public final class RegionPlacer {
                     selected.isEmpty()
                         ? !memberZones.contains(worker.zone())
                         : worker.zone().equals(selected.getFirst().zone()))
+            .thenComparing(this::hasSpareCpu)
             .thenComparing(worker -> !usedHosts.contains(worker.hostLabel()))
             .thenComparing(reserved::contains)
             .thenComparing(warmedUp::contains)
@@ -245,7 +252,7 @@ public final class RegionPlacer {
         limitWorkerCount(
             spec,
             plan,
-            Objects.requireNonNullElse(requestedWorkerCounts.remove(spec.id()), members.size()),
+            requestedCount,
             Collections.max(candidates, preference));
     while (selected.size() < workerCount && !candidates.isEmpty()) {
       NodeAddress best = Collections.max(candidates, preference);

@@ -117,11 +117,10 @@ final class Attempt {
     return migration.needsRebalancing() && warmUpWorkers().isDone() && moves.prepareMove(true);
   }
 
-  /** Repeats a lost deployment, excludes a slow worker and warms up a joining one, when due. */
+  /** Repeats a lost deployment and warms up a joining one, when due. */
   void runPeriodicChecks() {
     if (deployer.isRepetitionDue()) {
       deployer.sendDeployment();
-      migration.excludeSlowWorker();
       if (migration.hasJoiningWorker()) {
         var _ = warmUpWorkers();
       }

@@ -70,7 +70,7 @@ public final class ComponentFactory {
         placer,
         planning,
         deployment,
-        new MigrationPolicy(workers, placer, draining, deployment),
+        new MigrationPolicy(workers, links, placer, draining, deployment),
         new MoveController(workers, placer, preparer, standbys, deployment),
         new Deployer(workers, links, deployment),
         new RootSession(commitLog, links, verifier, group, halts, progress, record));

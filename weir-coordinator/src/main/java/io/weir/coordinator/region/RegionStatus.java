@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param running true if all tasks run, and process records
  * @param commitAgeMillis the time since the region last committed or had nothing to commit, or null
  *     if this leader has seen neither
+ * @param missingCores the cores that the region lacks to keep up with its input
  * @param reports without those of silent workers
  * @param standbys those that are prepared to take over
  */
@@ -20,5 +21,6 @@ public record RegionStatus(
     long committedCheckpointId,
     @Nullable Long commitAgeMillis,
     Optional<String> stallCause,
+    int missingCores,
     TaskReports reports,
     List<NodeAddress> standbys) {}

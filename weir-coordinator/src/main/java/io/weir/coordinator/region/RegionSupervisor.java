@@ -121,6 +121,7 @@ public final class RegionSupervisor {
         progress.findExactCommitAgeMillis(),
         new StallDiagnosis(state, history, attempt, progress, backoff)
             .findCause(stalls, period.getEpochMillis()),
+        state instanceof Running ? attempt.getMigrationPolicy().getMissingCores() : 0,
         attempt.readCurrentReports(),
         attempt.getMoves().getStandbys().listPrepared());
   }
@@ -344,6 +345,9 @@ public final class RegionSupervisor {
     }
     boolean stopping = job.findStopError() != null;
     MigrationPolicy migration = attempt.getMigrationPolicy();
+    if (state instanceof Running && !halts.hasRequest()) {
+      migration.evaluateLoad();
+    }
     if (state instanceof AwaitingRestart awaiting) {
       if (period.getMillis() >= awaiting.restartMillis()
           && (stopping || migration.hasEnoughWorkers())

@@ -119,6 +119,7 @@ public record JobStatus(
    *
    * @param recentFailureCount its failed attempts in the last 10 minutes, up to 8
    * @param standbys the workers that are prepared to replace one of {@code workers}
+   * @param missingCores the cores that it lacks to keep up with its input, where no move would help
    */
   public record Region(
       String name,
@@ -128,6 +129,7 @@ public record JobStatus(
       @Nullable Long commitAgeMillis,
       @Nullable Long sourceLag,
       int recentFailureCount,
+      int missingCores,
       List<String> workers,
       List<String> standbys,
       List<String> vertices) {}

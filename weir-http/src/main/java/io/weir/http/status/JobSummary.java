@@ -58,6 +58,7 @@ final class JobSummary {
                 view.record().errors().stream()
                     .filter(failure -> nowMillis - failure.epochMillis() < RECENT_FAILURE_MILLIS)
                     .count(),
+            view.missingCores(),
             deployed
                 ? deployment.placement().workers().stream().map(NodeAddress::id).toList()
                 : List.of(),

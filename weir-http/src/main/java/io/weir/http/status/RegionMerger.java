@@ -141,6 +141,7 @@ final class RegionMerger {
         region.commitAgeMillis(),
         region.sourceLag(),
         region.recentFailureCount(),
+        region.missingCores(),
         region.workers(),
         region.standbys(),
         region.vertices().stream().map(this::qualifyId).toList());

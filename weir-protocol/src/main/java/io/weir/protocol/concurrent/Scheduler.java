@@ -46,8 +46,8 @@ public interface Scheduler {
     return 1;
   }
 
-  /** Returns the CPU time that the event-loop threads have used, or 0 if it is not measured. */
-  default long getLoopCpuNanos() {
-    return 0;
+  /** Returns the process's times, with the event-loop threads of both schedulers. */
+  default CpuTimes getCpuTimes() {
+    return new CpuTimes(getNanoTime(), 0, 0, 0);
   }
 }

@@ -44,6 +44,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final long MAX_EXCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final int threadCount;
+  private final LoopTimeMeter timeMeter;
 
   /** Null in the priority scheduler itself. Its threads start with its first actions. */
   private final @Nullable ThreadScheduler priorityScheduler;
@@ -59,7 +60,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private long excessNanos;
   private long lastOverrunNanos;
   private boolean skippedCheck;
-  private long loopCpuNanos;
 
   public ThreadScheduler(String name, int threadCount) {
     this(name, threadCount, new ThreadScheduler(name + "-priority", threadCount, null));
@@ -68,6 +68,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private ThreadScheduler(
       String name, int threadCount, @Nullable ThreadScheduler priorityScheduler) {
     this.priorityScheduler = priorityScheduler;
+    this.timeMeter = priorityScheduler == null ? new LoopTimeMeter() : priorityScheduler.timeMeter;
     this.threadCount = threadCount;
     var discardAfterClose = new ThreadPoolExecutor.DiscardPolicy();
     var loopIndex = new AtomicInteger();
@@ -169,17 +170,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     return threadCount;
   }
 
-  /** Omits what a thread used between the previous call and its end. */
   @Override
-  public synchronized long getLoopCpuNanos() {
-    for (LoopThread thread : loopThreads) {
-      long cpuNanos = ThreadCounters.BEAN.getThreadCpuTime(thread.threadId());
-      if (cpuNanos > thread.countedCpuNanos) {
-        loopCpuNanos += cpuNanos - thread.countedCpuNanos;
-        thread.countedCpuNanos = cpuNanos;
-      }
-    }
-    return loopCpuNanos;
+  public CpuTimes getCpuTimes() {
+    return timeMeter.measureTimes();
   }
 
   @Override
@@ -281,7 +274,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
     volatile long actionStartNanos;
     volatile boolean busy;
-    long countedCpuNanos;
     long checkedAllocatedBytes;
     long baselineAllocatedBytes;
     @Nullable Runnable continuation;
@@ -336,7 +328,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     public void run() {
       loopThreads.add(this);
       try {
-        super.run();
+        timeMeter.runThread(super::run);
       } finally {
         loopThreads.remove(this);
       }

@@ -4,6 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.protocol.concurrent.CpuTimes;
 import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CommitProposal;
@@ -27,15 +28,14 @@ public sealed interface ControlMessage {
 
   /**
    * Sent by a worker periodically and at every change. {@code reports} is empty in most, and {@code
-   * stallScore} is that of {@link StallMeter}. {@code priorityCpuNanos} is the CPU time of the
-   * declared regions' threads at the last report.
+   * stallScore} is that of {@link StallMeter}. {@code cpuTimes} are those at the last report.
    */
   record Heartbeat(
       int threadCount,
       long heapBytes,
       Exclusion exclusion,
       int stallScore,
-      long priorityCpuNanos,
+      CpuTimes cpuTimes,
       List<AttemptStatus> attempts,
       List<Suspicion> suspicions,
       List<AttemptReport> reports)
@@ -106,6 +106,8 @@ public sealed interface ControlMessage {
   /** Sent to a root: the leader has verified these references of the attempt's proposals. */
   record Verification(String jobId, int attempt, List<String> objectNames)
       implements ControlMessage {}
+  /** See {@link io.weir.protocol.job.JobHost#throttleTasks}. */
+  record Throttle(String jobId, int attempt, double taskShare) implements ControlMessage {}
 
   /** Sent to a root whose attempt is about to be replaced. */
   record Suspend(String jobId, int attempt) implements ControlMessage {}

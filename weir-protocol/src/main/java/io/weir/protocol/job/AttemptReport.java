@@ -30,6 +30,7 @@ public record AttemptReport(
    * @param stallCause the error after which a source or sink retries a call, or null
    * @param waitingRecord a record in a temporal join that ordered output waits for, or null
    * @param fullBuffer describes the waiting records for which sources are paused, or is null
+   * @param readableLag {@code sourceLag} without the records that wait for a join's versions
    */
   public record TaskReport(
       int vertexIndex,
@@ -46,7 +47,8 @@ public record AttemptReport(
       List<PartitionReport> partitions,
       @Nullable String stallCause,
       @Nullable WaitingRecordReport waitingRecord,
-      @Nullable String fullBuffer) {
+      @Nullable String fullBuffer,
+ long readableLag) {
     /** Creates the report of a task without a waiting record. */
     public TaskReport(
         int vertexIndex,
@@ -77,7 +79,8 @@ public record AttemptReport(
           partitions,
           stallCause,
           null,
-          null);
+          null,
+          sourceLag);
     }
   }
 

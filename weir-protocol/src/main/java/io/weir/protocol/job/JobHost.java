@@ -89,6 +89,12 @@ public interface JobHost {
    */
   void suspendCheckpoints(String jobId, int attempt);
 
+  /**
+   * Limits the reading of each source task, and the firing of each task's windows, to {@code
+   * taskShare} of one thread's time. Unless the call is repeated, the limit lapses within 2 s.
+   */
+  void throttleTasks(String jobId, int attempt, double taskShare);
+
   /** Returns the limit of the heap that all tasks share. */
   default long getHeapBytes() {
     return Runtime.getRuntime().maxMemory();

@@ -4,27 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 final class LoopCpuTimeTest {
   private static final long CPU_NANOS = 20_000_000;
 
   @Test
-  void countsOnlyTheThreadsOfEachScheduler() {
+  void countsOnlyTheEventLoopThreadsOfBothSchedulers() {
     try (var scheduler = new ThreadScheduler("test", 1)) {
-      Scheduler priority = scheduler.getPriorityScheduler();
-      CompletableFuture<Long> measuredNanos =
-          CompletableFuture.supplyAsync(
-              () -> {
-                while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() < CPU_NANOS) {
-                  Thread.onSpinWait();
-                }
-                return priority.getLoopCpuNanos();
-              },
-              priority::executeAction);
+      spinOn(scheduler::executeBlocking);
+      assertThat(scheduler.getCpuTimes().loopNanos()).isZero();
 
-      assertThat(measuredNanos.join()).isGreaterThanOrEqualTo(CPU_NANOS);
-      assertThat(scheduler.getLoopCpuNanos()).isZero();
+      spinOn(scheduler::executeAction);
+      spinOn(scheduler.getPriorityScheduler()::executeAction);
+      CpuTimes times = scheduler.getCpuTimes();
+      assertThat(times.loopNanos()).isGreaterThanOrEqualTo(2 * CPU_NANOS);
+      assertThat(times.processNanos()).isGreaterThan(times.loopNanos());
     }
+  }
+
+  private static void spinOn(Executor executor) {
+    CompletableFuture.runAsync(
+            () -> {
+              while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() < CPU_NANOS) {
+                Thread.onSpinWait();
+              }
+            },
+            executor)
+        .join();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.Backoff;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.concurrent.CpuTimes;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.ControlMessage;
@@ -25,9 +26,11 @@ import io.weir.protocol.net.SilentPeers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -90,7 +93,10 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
   private Exclusion exclusion = Exclusion.NONE;
   private long slowEndNanos;
   private int slowCount;
-  private long priorityCpuNanos;
+  private CpuTimes cpuTimes;
+
+  /** The regions whose lag the leader must see at once, to throttle their job's main region. */
+  private final Set<String> declaredRegionIds = new HashSet<>();
 
   public CoordinatorSession(
       Scheduler scheduler,
@@ -107,6 +113,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     this.mailboxScheduler = scheduler;
     this.mailbox = new Mailbox(action -> mailboxScheduler.executeAction(action));
     this.stallMeter = new StallMeter(scheduler);
+    this.cpuTimes = scheduler.getCpuTimes();
     this.silentCoordinators = new SilentPeers(scheduler::getNanoTime);
     this.keepalives = new KeepaliveSender(scheduler, this::sendKeepalive);
   }
@@ -268,6 +275,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       }
       case ControlMessage.Verification(String jobId, int attempt, List<String> objectNames) ->
           jobHost.notifyVerification(jobId, attempt, objectNames);
+      case ControlMessage.Throttle(String jobId, int attempt, double taskShare) ->
+          jobHost.throttleTasks(jobId, attempt, taskShare);
       case ControlMessage.Suspend suspend ->
           jobHost.suspendCheckpoints(suspend.jobId(), suspend.attempt());
       case ControlMessage.PlanRequest _,
@@ -362,6 +371,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       if (localIndex >= 0) {
         if (deployment.job().region().isDeclared()) {
           mailboxScheduler = scheduler.getPriorityScheduler();
+          declaredRegionIds.add(jobId);
         }
         relayDeployment(deployment, localIndex, message);
         attempts.put(
@@ -386,10 +396,12 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     if (exclusion == Exclusion.SLOW && scheduler.getNanoTime() - slowEndNanos > 0) {
       exclusion = Exclusion.NONE;
     }
-    if (reportPhase == 0) {
-      priorityCpuNanos = scheduler.getPriorityScheduler().getLoopCpuNanos();
+    declaredRegionIds.retainAll(attempts.keySet());
+    boolean reporting = reportPhase == 0 || !declaredRegionIds.isEmpty();
+    if (reporting) {
+      cpuTimes = scheduler.getCpuTimes();
     }
-    sendHeartbeat(coordinators, reportPhase == 0 ? requireNonNull(host).getReports() : List.of());
+    sendHeartbeat(coordinators, reporting ? requireNonNull(host).getReports() : List.of());
     int periodCount = hasUrgentState() ? 1 : HEARTBEATS_PER_REPORT - reportPhase;
     reportPhase = (reportPhase + periodCount) % HEARTBEATS_PER_REPORT;
     scheduler.scheduleAction(
@@ -402,6 +414,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
    */
   private boolean hasUrgentState() {
     return !suspicions.isEmpty()
+        || !declaredRegionIds.isEmpty()
         || attempts.values().stream()
             .anyMatch(status -> status.failure() != null || status.proposal() != null);
   }
@@ -442,7 +455,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
             requireNonNull(host).getHeapBytes(),
             exclusion,
             stallMeter.getScore(),
-            priorityCpuNanos,
+            cpuTimes,
             List.copyOf(attempts.values()),
             listSuspicions(),
             reports));

@@ -94,6 +94,11 @@ public final class Task {
     requireNonNull(chain.source).applyDirective(directive);
   }
 
+  /** See {@link io.weir.protocol.job.JobHost#throttleTasks}. */
+  public void throttleTask(double share) {
+    pacer.setDutyCycle(share);
+  }
+
   public void handleCommit(long checkpointId) {
     if (store != null) {
       store.handleCommit(checkpointId);
@@ -168,7 +173,8 @@ public final class Task {
         source == null ? List.of() : source.createPartitionReports(),
         findStallCause(),
         chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos),
-        chain.waitLimit == null ? null : chain.waitLimit.describeWait());
+        chain.waitLimit == null ? null : chain.waitLimit.describeWait(),
+ source == null ? 0 : source.getReadableLag());
   }
 
   private @Nullable String findStallCause() {
@@ -250,6 +256,9 @@ public final class Task {
     if (!inputOperator.hasOnlyBackgroundWork() || signals.isBlocked() || signals.isDraining()) {
       return false;
     }
+    if (pacer.isThrottled()) {
+      return false;
+    }
     if (pacer.isBudgetExhausted()) {
       return chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords);
     }
@@ -270,6 +279,7 @@ public final class Task {
     // A source is the input of the broadcast join in its task.
     boolean pausesSource =
         pacer.defersInput()
+            || (chain.source != null && pacer.isThrottled() && !signals.isDraining())
             || (chain.source != null
                 && chain.waitLimit != null
                 && !chain.waitLimit.acceptsRecords());

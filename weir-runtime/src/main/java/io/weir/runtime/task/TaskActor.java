@@ -146,7 +146,8 @@ public final class TaskActor {
         report.partitions(),
         report.stallCause(),
         report.waitingRecord(),
-        report.fullBuffer());
+        report.fullBuffer(),
+ report.readableLag());
   }
 
   private void runSlice() {

@@ -6,6 +6,7 @@ import io.weir.runtime.channel.Marker;
 import io.weir.runtime.edge.OutputEdge;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.source.SourceOperator;
+import io.weir.runtime.pacing.DutyCycle;
 import io.weir.runtime.pacing.EdgeDemand;
 import io.weir.runtime.pacing.EdgeRule;
 import io.weir.runtime.pacing.FetchRule;
@@ -49,6 +50,7 @@ final class TaskPacer {
 
   /** Null unless the task has a source. */
   private final @Nullable ReadDeferral readDeferral;
+  private final DutyCycle dutyCycle = new DutyCycle();
 
   /** The checkpoint of the latest snapshot. An attempt's first checkpoint needs no request. */
   private volatile long snapshotId;
@@ -135,6 +137,15 @@ final class TaskPacer {
     return workload;
   }
 
+  void setDutyCycle(double share) {
+    dutyCycle.setShare(share, scheduler.getNanoTime());
+  }
+
+  /** Returns true while the task must neither read its source nor fire windows. */
+  boolean isThrottled() {
+    return dutyCycle.isPaused() && dutyCycle.continuePause(scheduler.getNanoTime());
+  }
+
   /** Returns true if firing waits for the next snapshot, which its output has requested. */
   boolean isBudgetExhausted() {
     return hasFired && hasRequested() && countOutputBytes() > budgetEndBytes;
@@ -193,6 +204,10 @@ final class TaskPacer {
   /** Sends the request and the flushes that are due after a slice, and schedules the next. */
   void finishSlice(long workNanos, long nowNanos) {
     requestRule.recordSlice(workNanos, getInputPosition(), nowNanos);
+    long pauseNanos = dutyCycle.recordWork(workNanos, nowNanos);
+    if (pauseNanos > 0) {
+      scheduler.scheduleAction(pauseNanos, setup.context().wakeUp());
+    }
     long delayNanos = RequestRule.NEVER;
     long recordCount = 0;
     long millisUntilClose = Long.MAX_VALUE;

@@ -240,6 +240,10 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   /** Thread-safe. */
+  void throttleTasks(double share) {
+    slots.values().forEach(slot -> slot.actor.executeAction(task -> task.throttleTask(share)));
+  }
+
   AttemptReport createReport() {
     CheckpointRoot root = checkpointNode.getRoot();
     List<AttemptReport.TaskReport> tasks =

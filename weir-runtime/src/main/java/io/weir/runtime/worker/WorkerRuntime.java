@@ -289,6 +289,18 @@ public final class WorkerRuntime implements JobHost {
   }
 
   @Override
+  public void throttleTasks(String jobId, int attempt, double taskShare) {
+    withJob(
+        jobId,
+        job -> {
+          if (job.getCurrentAttempt() instanceof Attempt running
+              && running.deployment.attempt() == attempt) {
+            running.throttleTasks(taskShare);
+          }
+        });
+  }
+
+  @Override
   public List<AttemptReport> getReports() {
     return listAttempts().stream().map(Attempt::createReport).toList();
   }

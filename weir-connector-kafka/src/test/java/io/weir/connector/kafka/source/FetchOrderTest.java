@@ -51,8 +51,9 @@ final class FetchOrderTest {
     for (int bytesPerMillisecond : new int[] {100_000, 2_000}) {
       long nowNanos = 0;
       for (int fetch = 0; fetch < 20; fetch++) {
+        int byteCount = order.getPartitionBytes(behind, 1 << 22);
         var _ = order.selectCursors(cursors, false, nowNanos);
-        nowNanos += TimeUnit.MILLISECONDS.toNanos(order.getPartitionBytes(behind, 1 << 22) / bytesPerMillisecond);
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(byteCount / bytesPerMillisecond);
         order.sortCursors(order.selectCursors(cursors, true, nowNanos));
       }
       assertThat(order.getPartitionBytes(behind, 1 << 22) / bytesPerMillisecond).isBetween(25, 50);

@@ -8,14 +8,14 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-final class RegionScalerTest {
+final class LoadMeterTest {
   @ParameterizedTest
   @CsvSource({"-9223372036854775808, false", "9000, false", "11000, false", "20000, true"})
   void ignoresTheLagOfASourceThatMayWaitForAnother(long otherLogTime, boolean expected) {
     TaskReport task = createReport(0, 10_000);
     List<TaskReport> tasks = List.of(task, createReport(0, 0), createReport(1, otherLogTime));
 
-    assertThat(RegionScaler.trailsOtherSources(task, tasks)).isEqualTo(expected);
+    assertThat(LoadMeter.trailsOtherSources(task, LoadMeter.findMinLogTimes(tasks))).isEqualTo(expected);
   }
 
   private static TaskReport createReport(int vertexIndex, long logTime) {

@@ -1,0 +1,117 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the real coordinators against workers that lack processors, or fetch too slowly. */
+@Tag("simulation")
+final class OverloadSimulationTest {
+  @SeededTest(seedCount = 10)
+  void settlesUnderAConstantDisturbance(long seed) {
+    LoadScenario.checkSettling(seed);
+  }
+
+  @Test
+  void reportsTheMissingCoresOfAShortageEverywhere() {
+    var scenario = new LoadScenario(9, 24, 1);
+    assertThat(scenario.getMainRegion().missingCores()).isZero();
+
+    // The 24 tasks need 13.2 cores, and their workers have 8.
+    scenario.updateLoads(load -> load.nanosPerRecord = 5500);
+    scenario.cluster.advanceClock(60_000);
+    assertThat(scenario.getMainRegion().missingCores()).isEqualTo(6);
+    assertThat(scenario.getSmallRegion().missingCores()).isZero();
+
+    scenario.updateLoads(load -> load.nanosPerRecord = 1000);
+    scenario.cluster.advanceClock(15_000);
+    assertThat(scenario.getMainRegion().missingCores()).isZero();
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void movesNothingForALagThatWillBeGoneSooner() {
+    var scenario = new LoadScenario(9, 24, 4);
+    scenario.updateLoads(load -> load.inputFactors = _ -> 8);
+    scenario.cluster.advanceClock(2000);
+    scenario.updateLoads(load -> load.inputFactors = _ -> 1);
+    scenario.cluster.advanceClock(60_000);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void addsNoWorkerForOneHotPartition() {
+    var scenario = new LoadScenario(9, 24, 4);
+    scenario.listWorkers(scenario.getSmallRegion()).getFirst().load.inputFactors =
+        task -> task == 0 ? 100 : 0.1;
+    scenario.cluster.advanceClock(60_000);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The regions share the processors.
+    "2, 0.15, Infinity, true",
+    // They share the brokers.
+    "5, 1, 100000, true",
+    // The declared region is alone on its machine.
+    "3, 0.15, Infinity, false",
+    // It waits for processors, and keeps up.
+    "2, 0.5, Infinity, false"
+  })
+  void throttlesMainWhileADeclaredRegionLagsForWhatTheyShare(
+      int workerCount, double cpuShare, double maxReadRate, boolean expectsThrottle) {
+    var scenario = new LoadScenario(workerCount, 2 * workerCount, 2);
+    List<ScriptedWorker> mainWorkers = scenario.listWorkers(scenario.getMainRegion());
+    ScriptedLoad small = scenario.listWorkers(scenario.getSmallRegion()).getFirst().load;
+    small.cpuShare = cpuShare;
+    small.maxReadRate = maxReadRate;
+    scenario.cluster.advanceClock(2000);
+    assertThat(mainWorkers)
+        .allMatch(
+            worker -> expectsThrottle ? worker.load.throttleShare < 0.05 : worker.load.throttleShare == 1);
+    assertThat(mainWorkers).allMatch(worker -> worker.load.throttleShare > 0.005);
+
+    small.cpuShare = 1;
+    small.maxReadRate = Double.POSITIVE_INFINITY;
+    scenario.cluster.advanceClock(15_000);
+    assertThat(mainWorkers).allMatch(worker -> worker.load.throttleShare == 1);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void leavesAStarvedWorkerOfAWideRegionOnlyIfThatLasts() {
+    var scenario = new LoadScenario(5, 12, 2);
+    scenario.starveNode("worker-1", 10_000);
+    scenario.cluster.advanceClock(5000);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+
+    scenario.starveNode("worker-1", 30_000);
+    assertThat(scenario.cluster.workers.get(1).getTaskCount()).isZero();
+  }
+
+  @Test
+  void waitsLongerForAWorkerAfterEachAbsence() {
+    var scenario = new LoadScenario(5, 12, 2);
+    ScriptedCluster cluster = scenario.cluster;
+    ScriptedWorker worker = cluster.workers.get(1);
+    var waitSeconds = new ArrayList<Long>();
+    for (int count = 0; count < 4; count++) {
+      cluster.nodes.get("worker-0").getLink(cluster.nodes.get("worker-1").getLocalAddress(), "auto");
+      cluster.nodes.get("worker-1").pausedUntilNanos =
+          cluster.queue.getNanos() + TimeUnit.SECONDS.toNanos(60);
+      cluster.advanceClock(61_000);
+      assertThat(worker.getTaskCount()).isZero();
+      long startMillis = cluster.queue.getMillis();
+      cluster.queue.runUntil(200_000, () -> worker.getTaskCount() > 0);
+      waitSeconds.add(Math.round((cluster.queue.getMillis() - startMillis) / 10_000.0) * 10);
+    }
+    assertThat(waitSeconds).containsExactly(10L, 20L, 40L, 80L);
+  }
+}

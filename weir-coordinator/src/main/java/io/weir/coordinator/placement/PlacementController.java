@@ -1,0 +1,194 @@
+package io.weir.coordinator.placement;
+
+import io.weir.coordinator.health.WorkerDraining;
+import io.weir.coordinator.health.WorkerTable;
+import io.weir.protocol.control.StallMeter;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.net.NodeAddress;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether an attempt's load is worth a move. It makes one when the predicted gain exceeds
+ * the cost, and predicts that a bottleneck will last as long again as it has lasted, or until the
+ * lag is gone. See journal/overload.md.
+ */
+final class PlacementController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlacementController.class);
+  private static final long WINDOW_MILLIS = 2000;
+
+  /**
+   * A younger attempt still catches up and compiles its code. The time doubles with each move that
+   * has not helped, since a region's own load can follow it to every worker.
+   */
+  private static final long SETTLING_MILLIS = 5000;
+
+  private static final int MAX_DOUBLING_COUNT = 9;
+
+  /** After this long without a reason for a move, the earlier moves have helped. */
+  private static final long SETTLED_MILLIS = 30_000;
+
+  /** The weight of a window in the averages of {@link #getMissingCores}, which span a close. */
+  private static final double SMOOTHING_WEIGHT = 0.2;
+
+  private final WorkerTable workers;
+  private final WorkerDraining draining;
+  private final Deployment deployment;
+  private final PlacementHistory history;
+  private final LoadMeter meter;
+  private final MovePlanner planner;
+  private final long startMillis;
+
+  private @Nullable RegionLoad load;
+  private @Nullable Move loadMove;
+
+  /** The move of the last evaluation, and since when such a move has relieved the same worker. */
+  private @Nullable Move candidate;
+
+  private Set<NodeAddress> bottlenecks = Set.of();
+  private long candidateSinceMillis;
+  private long lastBottleneckMillis;
+  private Move.@Nullable Change decision;
+
+  private double averageCores;
+  private double averageReadRate;
+  private double averageLagGrowth;
+  private boolean lacksCores;
+
+  PlacementController(
+      WorkerTable workers, RegionPlacer placer, WorkerDraining draining, Deployment deployment) {
+    this.workers = workers;
+    this.draining = draining;
+    this.deployment = deployment;
+    history = placer.getHistory(deployment.job());
+    meter = new LoadMeter(workers, deployment, WINDOW_MILLIS);
+    planner = new MovePlanner(workers, placer, deployment);
+    startMillis = workers.getMillis();
+    lastBottleneckMillis = startMillis;
+  }
+
+  /** Returns the change that the next attempt makes, or null. */
+  Move.@Nullable Change getDecision() {
+    return decision;
+  }
+
+  /** Returns the cores that the region needs to keep up with its input, if no move provides them. */
+  int getMissingCores() {
+    return lacksCores && candidate == null && averageLagGrowth > 0
+        ? (int) Math.ceil(averageCores * averageLagGrowth / averageReadRate)
+        : 0;
+  }
+
+  /** Call it at each reconciliation. {@code yielding} is true while a throttle limits the tasks. */
+  void evaluateLoad(boolean yielding) {
+    if (meter.measureWindow() instanceof RegionLoad measured) {
+      load = measured;
+      loadMove = planner.findLoadMove(measured);
+      updateShortage(measured, yielding);
+      if (decision instanceof Move.LeaveSlow(Set<NodeAddress> slow)) {
+        // The request may have been lost.
+        slow.forEach(draining::excludeAsSlow);
+      }
+    }
+    Move move = planner.findStarvationMove(load) instanceof Move urgent ? urgent : loadMove;
+    trackCandidate(move);
+    long nowMillis = workers.getMillis();
+    if ((move != null && !(move.change() instanceof Move.Shrink))
+        || deployment.placement().workers().stream().anyMatch(workers::isStarved)) {
+      lastBottleneckMillis = nowMillis;
+    } else if (nowMillis - lastBottleneckMillis > SETTLED_MILLIS) {
+      history.recentMoveCount = 0;
+    }
+    long settlingMillis = SETTLING_MILLIS << Math.min(history.recentMoveCount, MAX_DOUBLING_COUNT);
+    if (move != null
+        && (decision == null || isMoreUrgent(move))
+        && nowMillis - startMillis > settlingMillis
+        && predictGainSeconds(move) > move.costSeconds()) {
+      applyMove(move);
+    }
+  }
+
+  /** A planned move can wait long for its targets, which a starved worker must not. */
+  private boolean isMoreUrgent(Move move) {
+    return move.change() instanceof Move.LeaveStarved && !(decision instanceof Move.LeaveStarved);
+  }
+
+  private void trackCandidate(@Nullable Move move) {
+    var common = new HashSet<NodeAddress>();
+    if (move != null && candidate != null && isSameKind(move.change(), candidate.change())) {
+      move.relieved().stream().filter(bottlenecks::contains).forEach(common::add);
+    }
+    if (move != null && common.isEmpty()) {
+      common.addAll(move.relieved());
+      // A stall score is the lateness that the worker has accumulated before it reported.
+      candidateSinceMillis =
+          workers.getMillis()
+              - (move.change() instanceof Move.LeaveStarved ? StallMeter.STARVED_SCORE : 0);
+    }
+    bottlenecks = common;
+    candidate = move;
+  }
+
+  private static boolean isSameKind(Move.Change first, Move.Change second) {
+    return (first instanceof Move.Shrink) == (second instanceof Move.Shrink);
+  }
+
+  private double predictGainSeconds(Move move) {
+    double horizonSeconds = (double) (workers.getMillis() - candidateSinceMillis) / 1000;
+    if (load != null
+        && load.lagsBy(MovePlanner.MIN_LAG_SECONDS)
+        && !(move.change() instanceof Move.LeaveStarved)) {
+      horizonSeconds = Math.min(horizonSeconds, load.estimateCatchUpSeconds());
+    }
+    return move.gainRate() * horizonSeconds;
+  }
+
+  private void applyMove(Move move) {
+    decision = move.change();
+    history.recentMoveCount++;
+    history.requestChange(deployment.attempt(), move.change());
+    String reason =
+        switch (move.change()) {
+          case Move.LeaveStarved _ -> {
+            workers.avoidStarvedWorkers();
+            yield "run less than a third of the time";
+          }
+          case Move.LeaveSlow(Set<NodeAddress> slow) -> {
+            slow.forEach(draining::excludeAsSlow);
+            yield "run at less than a third of their peers' speed";
+          }
+          case Move.Reassign _ -> "are saturated while others have room";
+          case Move.Grow(int workerCount, double maxReadRate) -> {
+            history.maxReadRate = Math.min(history.maxReadRate, maxReadRate);
+            yield "have the load of workerCount=" + workerCount;
+          }
+          case Move.Shrink(int workerCount) -> "have the load of workerCount=" + workerCount;
+        };
+    LOGGER.warn(
+        "tasks of job={} region={} move, since workers={} {}: gainMillis={} exceeds costMillis={}",
+        deployment.job().name(),
+        deployment.job().region().name(),
+        bottlenecks.stream().map(NodeAddress::id).sorted().limit(8).toList(),
+        reason,
+        Math.round(1000 * predictGainSeconds(move)),
+        Math.round(1000 * move.costSeconds()));
+  }
+
+  private void updateShortage(RegionLoad measured, boolean yielding) {
+    double weight = averageReadRate == 0 ? 1 : SMOOTHING_WEIGHT;
+    double cores = measured.workers().stream().mapToDouble(RegionLoad.Worker::estimateCores).sum();
+    averageCores += weight * (cores - averageCores);
+    averageReadRate += weight * (measured.getReadRate() - averageReadRate);
+    averageLagGrowth += weight * (measured.getLagGrowth() - averageLagGrowth);
+    lacksCores =
+        measured.lagsBy(MovePlanner.MIN_LAG_SECONDS)
+            && (yielding
+                || measured.findMaxUtilization() >= RegionLoad.SATURATION
+                || measured.workers().stream()
+                    .anyMatch(
+                        worker -> worker.usage().cpuShare() < MovePlanner.MIN_TARGET_CPU_SHARE));
+  }
+}

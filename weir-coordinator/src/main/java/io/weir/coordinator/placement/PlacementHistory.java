@@ -1,0 +1,25 @@
+package io.weir.coordinator.placement;
+
+import org.jspecify.annotations.Nullable;
+
+/** What one region's {@link PlacementController} leaves for those of its later attempts. */
+final class PlacementHistory {
+  /** The records per second that one worker read while its fetches limited the region. */
+  double maxReadRate = Double.POSITIVE_INFINITY;
+
+  /** The moves since the region last ran for a while without a reason for one. */
+  int recentMoveCount;
+
+  private Move.@Nullable Change change;
+  private int changedAttempt;
+
+  void requestChange(int attempt, Move.Change requested) {
+    changedAttempt = attempt;
+    change = requested;
+  }
+
+  /** Returns the change that the placement after {@code attempt} must make, or null. */
+  Move.@Nullable Change findChange(int attempt) {
+    return attempt == changedAttempt ? change : null;
+  }
+}

@@ -97,6 +97,37 @@ final class OverloadSimulationTest {
   }
 
   @Test
+  void passesTheLeadershipFromAStarvedReplicaEachTimeItIsElected() {
+    var scenario = new LoadScenario(5, 12, 2);
+    SimulatedRaft raft = scenario.cluster.raft;
+    String starvedId = raft.getLeaderId();
+    for (int count = 0; count < 3; count++) {
+      while (!raft.getLeaderId().equals(starvedId)) {
+        raft.electLeader();
+      }
+      scenario.starveNode(starvedId, 3000);
+      assertThat(raft.getLeaderId()).isNotEqualTo(starvedId);
+    }
+    String successorId = raft.getLeaderId();
+    scenario.starveNode(starvedId, 30_000);
+    assertThat(raft.getLeaderId()).isEqualTo(successorId);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsAStarvedLeaderWhileItsFollowersStallToo() {
+    var scenario = new LoadScenario(5, 12, 2);
+    ScriptedCluster cluster = scenario.cluster;
+    String leaderId = cluster.raft.getLeaderId();
+    for (int count = 0; count < 200; count++) {
+      long endNanos = cluster.queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(90);
+      SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.nodes.get(id).pausedUntilNanos = endNanos);
+      cluster.advanceClock(100);
+      assertThat(cluster.raft.getLeaderId()).isEqualTo(leaderId);
+    }
+  }
+
+  @Test
   void waitsLongerForAWorkerAfterEachAbsence() {
     var scenario = new LoadScenario(5, 12, 2);
     ScriptedCluster cluster = scenario.cluster;

@@ -8,6 +8,7 @@ import io.weir.coordinator.health.WorkerTable;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.StallMeter;
 import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes the leadership from a replica that cannot work to one that can. The leader reports what it
- * reaches, and a follower that reaches clearly more offers to lead. An outage that all replicas
+ * reaches and whether it is starved, and a follower that is clearly better offers to lead. An outage that all replicas
  * share therefore causes no election. All calls run in the coordinator's mailbox.
  */
 public final class LeaderHandover {
@@ -40,6 +41,15 @@ public final class LeaderHandover {
   /** Limits the elections if each replica fails to reach the workers only once it leads. */
   private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
 
+  /** A starved leader delays every commit, so it reports more often, and accepts the first offer. */
+  private static final long STARVED_REPORT_INTERVAL_MILLIS = 200;
+
+  /** A stall score decays within 500 ms, so one sample says little. */
+  private static final long MIN_STARVATION_MILLIS = 1000;
+
+  /** A follower that has stalled more recently may share the cause of the leader's starvation. */
+  private static final long MIN_NORMAL_MILLIS = 3000;
+
   sealed interface Message {}
 
   /**
@@ -49,6 +59,12 @@ public final class LeaderHandover {
    */
   record Report(boolean reachesStore, int workerCount, List<JobSpec> blockedRegions)
       implements Message {}
+
+  /** From a leader that runs less than a third of the time to each follower. */
+  record Starvation() implements Message {}
+
+  /** The answer of a follower that runs normally, and has just written to the store. */
+  record Relief(int workerCount) implements Message {}
 
   /**
    * From a follower that has just written to the store.
@@ -75,6 +91,7 @@ public final class LeaderHandover {
   private final LogProber logProber;
   private final WorkerTable workers;
   private final Executor mailbox;
+  private final StallMeter stallMeter;
 
   private final Map<String, OfferPeriod> offersByReplica = new HashMap<>();
   private final Map<String, Long> replyMillisByReplica = new HashMap<>();
@@ -84,6 +101,9 @@ public final class LeaderHandover {
   private final List<Runnable> probeListeners = new ArrayList<>();
 
   private long storeReachedMillis;
+  private long lastStallMillis = Long.MIN_VALUE;
+  private long starvationStartMillis = Long.MAX_VALUE;
+  private long nextStarvationMillis = Long.MIN_VALUE;
   private long nextReportMillis = Long.MIN_VALUE;
   private long nextHandoverMillis = Long.MIN_VALUE;
 
@@ -103,6 +123,8 @@ public final class LeaderHandover {
     this.workers = workers;
     this.mailbox = mailbox;
 
+    stallMeter = new StallMeter(scheduler);
+    stallMeter.scheduleSample();
     storeReachedMillis = workers.getMillis();
     network.setReceiver(
         Network.HANDOVER_PROTOCOL,
@@ -116,6 +138,16 @@ public final class LeaderHandover {
 
   public void handleTick(boolean leading) {
     long nowMillis = workers.getMillis();
+    int stallScore = stallMeter.getScore();
+    lastStallMillis = stallScore > 0 ? nowMillis : lastStallMillis;
+    starvationStartMillis =
+        leading && stallScore >= StallMeter.STARVED_SCORE
+            ? Math.min(starvationStartMillis, nowMillis)
+            : Long.MAX_VALUE;
+    if (isStarvedLeader() && nowMillis >= nextStarvationMillis) {
+      nextStarvationMillis = nowMillis + STARVED_REPORT_INTERVAL_MILLIS;
+      log.listPeers().forEach(peer -> sendMessage(peer, new Starvation()));
+    }
     if (!leading) {
       storeReachedMillis = nowMillis;
       offersByReplica.clear();
@@ -125,6 +157,26 @@ public final class LeaderHandover {
       blockedRegions = logProber.probeAllLogs();
       var report = new Report(reachesStore(), workers.countReachable(), blockedRegions);
       log.listPeers().forEach(peer -> sendMessage(peer, report));
+    }
+  }
+
+  private boolean isStarvedLeader() {
+    return starvationStartMillis <= workers.getMillis() - MIN_STARVATION_MILLIS;
+  }
+
+  private void handleStarvation(NodeAddress leader) {
+    if (lastStallMillis < workers.getMillis() - MIN_NORMAL_MILLIS) {
+      probeStore(() -> sendMessage(leader, new Relief(workers.countReachable())));
+    }
+  }
+
+  /** A follower that reaches far fewer workers would have to hand the leadership back. */
+  private void handleRelief(String replicaId, Relief relief) {
+    if (isStarvedLeader() && 2 * relief.workerCount() >= workers.countReachable()) {
+      starvationStartMillis = Long.MAX_VALUE;
+      LOGGER.warn(
+          "replica={} takes over, since this leader runs less than a third of the time", replicaId);
+      log.transferLeadership(replicaId);
     }
   }
 
@@ -140,6 +192,8 @@ public final class LeaderHandover {
               switch (message) {
                 case Report report -> handleReport(peer, report);
                 case Offer offer -> handleOffer(senderId, offer);
+                case Starvation _ -> handleStarvation(peer);
+                case Relief relief -> handleRelief(senderId, relief);
                 case VoteQuery _ -> probeStore(() -> sendMessage(peer, new VoteReply()));
                 case VoteReply _ -> replyMillisByReplica.put(senderId, workers.getMillis());
               }
@@ -148,7 +202,8 @@ public final class LeaderHandover {
 
   private void handleReport(NodeAddress leader, Report report) {
     int workerCount = workers.countReachable();
-    if (2 * workerCount < report.workerCount()) {
+    if (2 * workerCount < report.workerCount()
+        || stallMeter.getScore() >= StallMeter.STARVED_SCORE) {
       return;
     }
     if (!report.reachesStore()) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class LinkRpc implements RaftServerRpc {
   private final PeerCalls calls;
   private final LogWitness witness;
+  private final CandidacyDelay candidacy;
   private final SnapshotInstaller installer;
   private final Runnable regressionListener;
   private final Map<String, TermIndex> matchedEntries = new ConcurrentHashMap<>();
@@ -41,12 +42,13 @@ final class LinkRpc implements RaftServerRpc {
    */
   LinkRpc(
       PeerCalls calls,
-      LogWitness witness,
+      LogWitness witness, CandidacyDelay candidacy,
       SnapshotInstaller installer,
       Runnable regressionListener) {
     this.installer = installer;
     this.calls = calls;
     this.witness = witness;
+    this.candidacy = candidacy;
     this.regressionListener = regressionListener;
   }
 
@@ -129,6 +131,9 @@ final class LinkRpc implements RaftServerRpc {
   @Override
   public RaftProtos.RequestVoteReplyProto requestVote(RaftProtos.RequestVoteRequestProto request)
       throws IOException {
+    if (request.getPreVote() && !candidacy.admitCandidacy()) {
+      throw new IOException("replica=" + calls.getLocalId() + " is starved, and stands later");
+    }
     admitCandidate(request);
     return RaftProtos.RequestVoteReplyProto.parseFrom(
             callPeer(request.getServerRequest(), Kind.VOTE, request))

@@ -9,6 +9,8 @@ package io.weir.api.connector;
  *     writers of one job name
  * @param attempt raised at every rollback or change of placement
  * @param memoryBytes the buffer memory that this reader or writer may hold
+ * @param declaredRegion the name of the operator's region, or "" in the main one. A server's quota
+ *     for the main region should not throttle another.
  */
 public record ConnectorContext(
     String jobName,
@@ -16,4 +18,11 @@ public record ConnectorContext(
     long jobSequence,
     int attempt,
     String operatorId,
-    long memoryBytes) {}
+    long memoryBytes,
+    String declaredRegion) {
+  /** Creates the context of an operator in the main region. */
+  public ConnectorContext(
+      String jobName, String jobId, long jobSequence, int attempt, String operatorId, long memoryBytes) {
+    this(jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, "");
+  }
+}

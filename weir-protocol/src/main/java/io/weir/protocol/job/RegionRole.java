@@ -20,6 +20,11 @@ public record RegionRole(String name, List<String> sharedSourceIds) {
     return !name.equals(MAIN.name) && !name.equals(UNDIVIDED.name);
   }
 
+  /** Returns the name of a declared region, or else "". */
+  public String getDeclaredName() {
+    return isDeclared() ? name : "";
+  }
+
   /** Returns {@code prefix}, followed by the name of a declared region. */
   public String qualifyName(String prefix) {
     return isDeclared() ? prefix + "." + name : prefix;

@@ -86,6 +86,7 @@ public record OperatorContext(
         job.sequence(),
         deployment.attempt(),
         vertex.id(),
-        memoryBytes());
+        memoryBytes(),
+        job.region().getDeclaredName());
   }
 }

@@ -82,8 +82,9 @@ public final class ClientSettings {
     pluginLoader = PluginLoader.ofCurrentThread();
   }
 
-  private ClientSettings(ClientSettings original, PoolKey poolKey) {
-    properties = original.properties;
+  private ClientSettings(
+      ClientSettings original, Map<String, String> properties, @Nullable PoolKey poolKey) {
+    this.properties = properties;
     addresses = original.addresses;
     clusterIdentity = original.clusterIdentity;
     pluginLoader = original.pluginLoader;
@@ -108,11 +109,18 @@ public final class ClientSettings {
 
   /**
    * Returns settings whose clients share connections with the other tasks of the operator in this
-   * process. A new attempt has its own, so it reads the credentials again.
+   * process. A new attempt has its own, so it reads the credentials again. A declared region has its
+   * own client id, and so its own quota.
    */
   public ClientSettings withSharedConnections(ConnectorContext context) {
+    Map<String, String> qualified = qualifyClientId(context.declaredRegion());
     return new ClientSettings(
-        this, new PoolKey(context.jobId(), context.attempt(), context.operatorId(), properties));
+        this, qualified, new PoolKey(context.jobId(), context.attempt(), context.operatorId(), qualified));
+  }
+
+  /** Returns settings whose clients have a quota of their own on the brokers. */
+  public ClientSettings withClientIdSuffix(String suffix) {
+    return new ClientSettings(this, qualifyClientId(suffix), null);
   }
 
   /** Returns the cluster's id by its bootstrap servers. */
@@ -154,6 +162,14 @@ public final class ClientSettings {
 
   public int getTransactionTimeoutMillis() {
     return transactionTimeoutMillis;
+  }
+
+  private Map<String, String> qualifyClientId(String suffix) {
+    var qualified = new HashMap<>(properties);
+    if (!suffix.isEmpty()) {
+      qualified.merge(AdminClientConfig.CLIENT_ID_CONFIG, "." + suffix, String::concat);
+    }
+    return qualified;
   }
 
   private static String parseSettingName(String parameterName, String prefix) {

@@ -55,6 +55,16 @@ final class SharedConnectionsTest {
   }
 
   @Test
+  void givesADeclaredRegionItsOwnClientId() {
+    ClientSettings settings = ClientSettings.fromParameters(Map.of("bootstrap-servers", "localhost:1"));
+    for (String region : List.of("", "alerts")) {
+      var regionContext = new ConnectorContext("job", "id", 1, 1, "sink", 0, region);
+      assertThat(settings.withSharedConnections(regionContext).createConfig().getString("client.id"))
+          .isEqualTo(region.isEmpty() ? "weir" : "weir.alerts");
+    }
+  }
+
+  @Test
   void servesTheSuccessiveRequestsOfManyTasksOnOneConnection() throws IOException {
     for (int index = 0; index < 20; index++) {
       try (BrokerClient client = createClient()) {

@@ -53,7 +53,8 @@ class CheckedClaim implements ShardClaim {
             shard.jobSequence(),
             shard.attempt(),
             shard.sinkId(),
-            context.memoryBytes());
+            context.memoryBytes(),
+            context.deployment().job().region().getDeclaredName());
     return sink.claimShard(writerContext, shard.index(), this);
   }
 

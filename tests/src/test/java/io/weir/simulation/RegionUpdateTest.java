@@ -163,7 +163,7 @@ final class RegionUpdateTest {
     checkRollback(seed, 0);
   }
 
-  @SeededTest(seedCount = 4)
+  @SeededTest(seedCount = 16)
   void rollsBackAnUpgradeWithAFailingRegionAfterElections(long seed) {
     checkRollback(seed, 2);
   }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -207,8 +208,11 @@ public final class RecordAdoption {
     var histories = new ArrayList<RegionHistory>();
     for (RegionRecord record : stored) {
       ReplicatedState.Region known = state.getRegion(record.getRegionId());
-      // The store can be one version ahead, since it is written first.
-      if (known == null || known.record().version() < record.version() - 1) {
+      // The store can be one version ahead, since it is written first. A deposed leader adds
+      // further versions, which keep the base.
+      if (known == null
+          || (known.record().version() < record.version() - 1
+              && !Objects.equals(known.record().deployment().base(), record.deployment().base()))) {
         return false;
       }
       if (!record.isRemovedRegion()) {

@@ -40,11 +40,15 @@ final class LoadScenario {
     cluster.advanceClock(1000);
     Map<String, String> parameters =
         Map.of(
-            ScriptedWorker.REGION_PARAMETER, Integer.toString(smallParallelism),
-            ScriptedWorker.MAIN_SOURCE_PARAMETER, "");
+            ScriptedWorker.REGION_PARAMETER,
+            Integer.toString(smallParallelism),
+            ScriptedWorker.MAIN_SOURCE_PARAMETER,
+            "");
     var _ =
         cluster.callLeader(
-            leader -> leader.submitJob(new JobSpec("", 0, "job", "", parameters, List.of(), parallelism)));
+            leader ->
+                leader.submitJob(
+                    new JobSpec("", 0, "job", "", parameters, List.of(), parallelism)));
     cluster.advanceClock(15_000);
   }
 
@@ -67,7 +71,8 @@ final class LoadScenario {
 
     int lateCount = scenario.getAttempt() - middleAttempt;
     assertThat(lateCount)
-        .withFailMessage("%s: the placement does not settle, lateRollbackCount=%d", description, lateCount)
+        .withFailMessage(
+            "%s: the placement does not settle, lateRollbackCount=%d", description, lateCount)
         .isLessThanOrEqualTo(starves ? ROLLBACKS_PER_MOVE : 0);
     int earlyCount = middleAttempt - startAttempt;
     assertThat(earlyCount)
@@ -128,7 +133,8 @@ final class LoadScenario {
   private void runFor(int seconds, boolean starvesSmallRegion) {
     for (int second = 0; second < seconds; second++) {
       if (starvesSmallRegion) {
-        starveNode(getSmallRegion().record().deployment().placement().workers().getFirst().id(), 1000);
+        starveNode(
+            getSmallRegion().record().deployment().placement().workers().getFirst().id(), 1000);
       } else {
         cluster.advanceClock(1000);
       }

@@ -75,7 +75,10 @@ final class OverloadSimulationTest {
     scenario.cluster.advanceClock(2000);
     assertThat(mainWorkers)
         .allMatch(
-            worker -> expectsThrottle ? worker.load.throttleShare < 0.05 : worker.load.throttleShare == 1);
+            worker ->
+                expectsThrottle
+                    ? worker.load.throttleShare < 0.05
+                    : worker.load.throttleShare == 1);
     assertThat(mainWorkers).allMatch(worker -> worker.load.throttleShare > 0.005);
 
     small.cpuShare = 1;
@@ -121,7 +124,8 @@ final class OverloadSimulationTest {
     String leaderId = cluster.raft.getLeaderId();
     for (int count = 0; count < 200; count++) {
       long endNanos = cluster.queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(90);
-      SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.nodes.get(id).pausedUntilNanos = endNanos);
+      SimulatedCluster.COORDINATOR_IDS.forEach(
+          id -> cluster.nodes.get(id).pausedUntilNanos = endNanos);
       cluster.advanceClock(100);
       assertThat(cluster.raft.getLeaderId()).isEqualTo(leaderId);
     }
@@ -134,7 +138,10 @@ final class OverloadSimulationTest {
     ScriptedWorker worker = cluster.workers.get(1);
     var waitSeconds = new ArrayList<Long>();
     for (int count = 0; count < 4; count++) {
-      cluster.nodes.get("worker-0").getLink(cluster.nodes.get("worker-1").getLocalAddress(), "auto");
+      cluster
+          .nodes
+          .get("worker-0")
+          .getLink(cluster.nodes.get("worker-1").getLocalAddress(), "auto");
       cluster.nodes.get("worker-1").pausedUntilNanos =
           cluster.queue.getNanos() + TimeUnit.SECONDS.toNanos(60);
       cluster.advanceClock(61_000);

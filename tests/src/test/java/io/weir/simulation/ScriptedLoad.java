@@ -66,12 +66,12 @@ final class ScriptedLoad {
       Deployment deployment = entry.getKey();
       boolean source = deployment.plan().vertices().getFirst().kind() == JobPlan.VertexKind.SOURCE;
       double inputRate =
-          RECORDS_PER_SECOND * entry.getValue().stream().mapToDouble(inputFactors::applyAsDouble).sum();
+          RECORDS_PER_SECOND
+              * entry.getValue().stream().mapToDouble(inputFactors::applyAsDouble).sum();
       utilizationsByRegion.put(deployment.job().id(), inputRate * busyNanosPerRecord / 1e9);
       double capacity =
           seconds
-              * Math.min(
-                  1e9 / busyNanosPerRecord, source ? maxReadRate : Double.POSITIVE_INFINITY);
+              * Math.min(1e9 / busyNanosPerRecord, source ? maxReadRate : Double.POSITIVE_INFINITY);
       double unreadCount = 0;
       for (int task : entry.getValue()) {
         Counters counters = getCounters(deployment, task);
@@ -83,7 +83,8 @@ final class ScriptedLoad {
       var tasks = new ArrayList<TaskReport>();
       for (int task : entry.getValue()) {
         Counters counters = getCounters(deployment, task);
-        double readCount = unreadCount <= capacity ? counters.lag : counters.lag * capacity / unreadCount;
+        double readCount =
+            unreadCount <= capacity ? counters.lag : counters.lag * capacity / unreadCount;
         counters.lag -= readCount;
         counters.recordCount += readCount;
         counters.busyNanos += readCount * busyNanosPerRecord;

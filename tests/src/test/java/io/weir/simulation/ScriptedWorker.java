@@ -143,7 +143,8 @@ final class ScriptedWorker implements JobHost {
                 List.of(
                     new JobPlan.Vertex(
                         "vertex",
-                        job.region().isDeclared() || job.parameters().containsKey(MAIN_SOURCE_PARAMETER)
+                        job.region().isDeclared()
+                                || job.parameters().containsKey(MAIN_SOURCE_PARAMETER)
                             ? JobPlan.VertexKind.SOURCE
                             : JobPlan.VertexKind.KEYED,
                         job.region().isDeclared()

@@ -19,7 +19,13 @@ final class SeedRunner {
     String selection = System.getenv().getOrDefault("SIMULATION_JOB", "");
     List<CheckedJob.Factory> jobs =
         switch (selection) {
-          case "checkpoint-log", "store-outage", "wait-limit", "zones", "moves", "load", "sink-matching" ->
+          case "checkpoint-log",
+              "store-outage",
+              "wait-limit",
+              "zones",
+              "moves",
+              "load",
+              "sink-matching" ->
               List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);

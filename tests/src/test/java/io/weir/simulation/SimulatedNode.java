@@ -255,7 +255,11 @@ final class SimulatedNode implements Scheduler, Network {
     void probePeer() {
       flushMessages();
       silenceMillis =
-          Math.max(target.pausesBriefly ? cutUntilNanos.getOrDefault(peer.id(), 0L) : getBlockedUntil(), target.cutUntilNanos.getOrDefault(address.id(), 0L))
+          Math.max(
+                      target.pausesBriefly
+                          ? cutUntilNanos.getOrDefault(peer.id(), 0L)
+                          : getBlockedUntil(),
+                      target.cutUntilNanos.getOrDefault(address.id(), 0L))
                   > queue.getNanos()
               ? silenceMillis + PROBE_MILLIS
               : 0;

@@ -22,7 +22,12 @@ public record ConnectorContext(
     String declaredRegion) {
   /** Creates the context of an operator in the main region. */
   public ConnectorContext(
-      String jobName, String jobId, long jobSequence, int attempt, String operatorId, long memoryBytes) {
+      String jobName,
+      String jobId,
+      long jobSequence,
+      int attempt,
+      String operatorId,
+      long memoryBytes) {
     this(jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, "");
   }
 }

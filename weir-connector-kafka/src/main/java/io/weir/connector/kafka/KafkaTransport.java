@@ -46,7 +46,8 @@ public final class KafkaTransport implements LogTransportProvider {
 
   @Override
   public void checkConnection(Map<String, String> jobParameters) throws IOException {
-    BrokerClient.checkConnections(ClientSettings.fromTransportParameters(jobParameters).withClientIdSuffix("checkpoint-log"));
+    BrokerClient.checkConnections(
+        ClientSettings.fromTransportParameters(jobParameters).withClientIdSuffix("checkpoint-log"));
   }
 
   @Override

@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes the leadership from a replica that cannot work to one that can. The leader reports what it
- * reaches and whether it is starved, and a follower that is clearly better offers to lead. An outage that all replicas
- * share therefore causes no election. All calls run in the coordinator's mailbox.
+ * reaches and whether it is starved, and a follower that is clearly better offers to lead. An
+ * outage that all replicas share therefore causes no election. All calls run in the coordinator's
+ * mailbox.
  */
 public final class LeaderHandover {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHandover.class);
@@ -41,7 +42,9 @@ public final class LeaderHandover {
   /** Limits the elections if each replica fails to reach the workers only once it leads. */
   private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
 
-  /** A starved leader delays every commit, so it reports more often, and accepts the first offer. */
+  /**
+   * A starved leader delays every commit, so it reports more often, and accepts the first offer.
+   */
   private static final long STARVED_REPORT_INTERVAL_MILLIS = 200;
 
   /** A stall score decays within 500 ms, so one sample says little. */

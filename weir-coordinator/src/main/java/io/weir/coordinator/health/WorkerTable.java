@@ -244,7 +244,9 @@ public final class WorkerTable {
         .toList();
   }
 
-  /** Like {@link #listStable}, with a duration that doubles for each further absence of a worker. */
+  /**
+   * Like {@link #listStable}, with a duration that doubles for each further absence of a worker.
+   */
   public List<Worker> listTrusted(long durationMillis) {
     return listAvailable().stream()
         .filter(

@@ -67,7 +67,9 @@ public final class MigrationPolicy {
     controller.evaluateLoad(throttle.isYielding());
   }
 
-  /** Returns the cores that the region needs to keep up with its input, if no move provides them. */
+  /**
+   * Returns the cores that the region needs to keep up with its input, if no move provides them.
+   */
   public int getMissingCores() {
     return controller.getMissingCores();
   }

@@ -129,7 +129,9 @@ final class MovePlanner {
             .map(
                 worker ->
                     new TaskBalancer.Target(
-                        worker.address, worker.getHeartbeat().threadCount(), worker.load.getUsage()))
+                        worker.address,
+                        worker.getHeartbeat().threadCount(),
+                        worker.load.getUsage()))
             .toList();
     TaskBalancer.Result result =
         new TaskBalancer(deployment.placement(), load, targets).balanceTasks();
@@ -154,16 +156,21 @@ final class MovePlanner {
     double requiredCount =
         members.size()
             * rateFactor
-            * (saturated ? load.findMaxUtilization() / SIZED_UTILIZATION : 1 / RegionLoad.SATURATION);
+            * (saturated
+                ? load.findMaxUtilization() / SIZED_UTILIZATION
+                : 1 / RegionLoad.SATURATION);
     // A machine whose processors or network limit the region has no room on its other workers.
     boolean needsOtherMachine = !saturated || !members.stream().allMatch(placer::hasSpareCpu);
     long spareCount =
         listUsableWorkers().stream()
             .filter(worker -> !members.contains(worker) && placer.hasSpareCpu(worker))
-            .filter(worker -> !needsOtherMachine || members.stream().noneMatch(worker::sharesMachineWith))
+            .filter(
+                worker ->
+                    !needsOtherMachine || members.stream().noneMatch(worker::sharesMachineWith))
             .count();
     int workerCount =
-        limitWorkerCount((int) Math.min(Math.ceil(requiredCount), (double) (members.size() + spareCount)));
+        limitWorkerCount(
+            (int) Math.min(Math.ceil(requiredCount), (double) (members.size() + spareCount)));
     // A task gains nothing from more than one thread.
     double speedup =
         Math.min(

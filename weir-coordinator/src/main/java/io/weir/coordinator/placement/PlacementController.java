@@ -75,7 +75,9 @@ final class PlacementController {
     return decision;
   }
 
-  /** Returns the cores that the region needs to keep up with its input, if no move provides them. */
+  /**
+   * Returns the cores that the region needs to keep up with its input, if no move provides them.
+   */
   int getMissingCores() {
     return lacksCores && candidate == null && averageLagGrowth > 0
         ? (int) Math.ceil(averageCores * averageLagGrowth / averageReadRate)

@@ -98,7 +98,8 @@ record RegionLoad(List<Worker> workers) {
   boolean waitsForInput() {
     List<Task> tasks = listTasks();
     return findMaxUtilization() < SATURATION
-        && tasks.stream().allMatch(task -> task.busyRatio() + task.backpressuredRatio() < SATURATION)
+        && tasks.stream()
+            .allMatch(task -> task.busyRatio() + task.backpressuredRatio() < SATURATION)
         && tasks.stream()
             .map(Task::source)
             .anyMatch(source -> source.trailing() && source.lag() > 0 && source.readRate() > 0);

@@ -177,7 +177,8 @@ public final class RegionPlacer {
     WorkerPool pool =
         small
             ? new WorkerPool(
-                selectFewWorkers(spec, plan, workers, members, listReserved(siblings), workerCount), List.of())
+                selectFewWorkers(spec, plan, workers, members, listReserved(siblings), workerCount),
+                List.of())
             : createPool(workers, siblings);
     boolean reservationChanges =
         !listReserved(siblings).equals(listReserved(listSmallSiblings(spec)));
@@ -249,11 +250,7 @@ public final class RegionPlacer {
     // The first worker plans jobs and is the root of the wide regions, so a tie goes to the last.
     var candidates = new ArrayList<>(workers.reversed());
     int workerCount =
-        limitWorkerCount(
-            spec,
-            plan,
-            requestedCount,
-            Collections.max(candidates, preference));
+        limitWorkerCount(spec, plan, requestedCount, Collections.max(candidates, preference));
     while (selected.size() < workerCount && !candidates.isEmpty()) {
       NodeAddress best = Collections.max(candidates, preference);
       candidates.remove(best);

@@ -91,7 +91,8 @@ final class RegionThrottle {
     }
     updateMillis = nowMillis;
     if (isYielding() && previousShare == 1) {
-      LOGGER.info("job={} slows its main region, since a declared one lags", deployment.job().name());
+      LOGGER.info(
+          "job={} slows its main region, since a declared one lags", deployment.job().name());
     }
     if (share < previousShare
         || (previousShare < 1 && (share == 1 || nowMillis >= nextRepetitionMillis))) {
@@ -113,7 +114,8 @@ final class RegionThrottle {
       current.put(id, sibling);
       if (sibling.meter.measureWindow() instanceof RegionLoad load) {
         boolean lagging =
-            load.lagsBy(MAX_LAG_SECONDS) && (load.waitsForInput() || competesForCpu(declared, load));
+            load.lagsBy(MAX_LAG_SECONDS)
+                && (load.waitsForInput() || competesForCpu(declared, load));
         sibling.laggingUntilMillis = lagging ? nowMillis + LAG_TIMEOUT_MILLIS : Long.MIN_VALUE;
         needsLowerShare |= lagging && load.estimateCatchUpSeconds() > MAX_CATCH_UP_SECONDS;
       }
@@ -138,7 +140,8 @@ final class RegionThrottle {
   private void sendLimit(NodeAddress worker) {
     int taskCount =
         Math.ceilDiv(
-            RegionPlacer.getParallelism(deployment.plan()), deployment.placement().workers().size());
+            RegionPlacer.getParallelism(deployment.plan()),
+            deployment.placement().workers().size());
     double taskShare =
         isYielding() ? share * Math.min(1, (double) workers.getThreadCount(worker) / taskCount) : 1;
     links.sendMessage(

@@ -42,7 +42,8 @@ final class LinkRpc implements RaftServerRpc {
    */
   LinkRpc(
       PeerCalls calls,
-      LogWitness witness, CandidacyDelay candidacy,
+      LogWitness witness,
+      CandidacyDelay candidacy,
       SnapshotInstaller installer,
       Runnable regressionListener) {
     this.installer = installer;

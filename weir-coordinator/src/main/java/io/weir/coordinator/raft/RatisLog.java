@@ -6,8 +6,8 @@ import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.KeepaliveHistory;
-import io.weir.protocol.job.StoredFormat;
 import io.weir.protocol.control.StallMeter;
+import io.weir.protocol.job.StoredFormat;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
@@ -140,7 +140,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     installer.discardInterruptedLog();
     var stallMeter = new StallMeter(scheduler);
     stallMeter.scheduleSample();
-    rpc = new LinkRpc(calls, witness, new CandidacyDelay(scheduler, stallMeter), installer, this::stepDown);
+    rpc =
+        new LinkRpc(
+            calls, witness, new CandidacyDelay(scheduler, stallMeter), installer, this::stepDown);
     var parameters = new Parameters();
     parameters.put(LinkRpcType.class.getName(), rpc, LinkRpc.class);
     List<RaftPeer> peers =

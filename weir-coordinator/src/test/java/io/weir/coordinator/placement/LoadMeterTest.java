@@ -15,7 +15,8 @@ final class LoadMeterTest {
     TaskReport task = createReport(0, 10_000);
     List<TaskReport> tasks = List.of(task, createReport(0, 0), createReport(1, otherLogTime));
 
-    assertThat(LoadMeter.trailsOtherSources(task, LoadMeter.findMinLogTimes(tasks))).isEqualTo(expected);
+    assertThat(LoadMeter.trailsOtherSources(task, LoadMeter.findMinLogTimes(tasks)))
+        .isEqualTo(expected);
   }
 
   private static TaskReport createReport(int vertexIndex, long logTime) {

@@ -56,7 +56,8 @@ final class TaskBalancerTest {
   void blamesNoWorkerForLargerRecords() {
     bytesPerRecord[2] = 1000;
     assertThat(
-            balanceTasks((_, _) -> RECORD_RATE, (worker, _) -> worker == 2 ? 10_000 : 1000).vacated())
+            balanceTasks((_, _) -> RECORD_RATE, (worker, _) -> worker == 2 ? 10_000 : 1000)
+                .vacated())
         .isEmpty();
   }
 
@@ -105,7 +106,8 @@ final class TaskBalancerTest {
         .balanceTasks();
   }
 
-  private RegionLoad.Task createTask(int worker, int vertex, double recordRate, int nanosPerRecord) {
+  private RegionLoad.Task createTask(
+      int worker, int vertex, double recordRate, int nanosPerRecord) {
     return new RegionLoad.Task(
         vertex,
         worker,

@@ -23,7 +23,8 @@ final class LoopTimeMeter {
   /** Runs the body of a thread, which counts until that returns. */
   void runThread(Runnable body) {
     try {
-      pathsByThread.put(Thread.currentThread(), Path.of("/proc/thread-self/schedstat").toRealPath());
+      pathsByThread.put(
+          Thread.currentThread(), Path.of("/proc/thread-self/schedstat").toRealPath());
     } catch (IOException _) {
       // Only Linux has the file.
     }

@@ -106,6 +106,7 @@ public sealed interface ControlMessage {
   /** Sent to a root: the leader has verified these references of the attempt's proposals. */
   record Verification(String jobId, int attempt, List<String> objectNames)
       implements ControlMessage {}
+
   /** See {@link io.weir.protocol.job.JobHost#throttleTasks}. */
   record Throttle(String jobId, int attempt, double taskShare) implements ControlMessage {}
 

@@ -48,7 +48,7 @@ public record AttemptReport(
       @Nullable String stallCause,
       @Nullable WaitingRecordReport waitingRecord,
       @Nullable String fullBuffer,
- long readableLag) {
+      long readableLag) {
     /** Creates the report of a task without a waiting record. */
     public TaskReport(
         int vertexIndex,

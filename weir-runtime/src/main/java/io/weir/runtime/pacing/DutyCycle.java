@@ -36,7 +36,8 @@ public final class DutyCycle {
       share = 1;
       return 0;
     }
-    long debtNanos = Math.max(-workNanos, creditNanos - nowNanos) + (long) ((double) workNanos / share);
+    long debtNanos =
+        Math.max(-workNanos, creditNanos - nowNanos) + (long) ((double) workNanos / share);
     // The work that a pause does not stop, such as a keyed task's input, must not pile up a debt.
     debtNanos = Math.min(debtNanos, MAX_PAUSE_NANOS);
     creditNanos = nowNanos + debtNanos;

@@ -174,7 +174,7 @@ public final class Task {
         findStallCause(),
         chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos),
         chain.waitLimit == null ? null : chain.waitLimit.describeWait(),
- source == null ? 0 : source.getReadableLag());
+        source == null ? 0 : source.getReadableLag());
   }
 
   private @Nullable String findStallCause() {

@@ -147,7 +147,7 @@ public final class TaskActor {
         report.stallCause(),
         report.waitingRecord(),
         report.fullBuffer(),
- report.readableLag());
+        report.readableLag());
   }
 
   private void runSlice() {

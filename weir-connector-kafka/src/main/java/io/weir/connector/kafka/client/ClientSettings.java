@@ -109,13 +109,15 @@ public final class ClientSettings {
 
   /**
    * Returns settings whose clients share connections with the other tasks of the operator in this
-   * process. A new attempt has its own, so it reads the credentials again. A declared region has its
-   * own client id, and so its own quota.
+   * process. A new attempt has its own, so it reads the credentials again. A declared region has
+   * its own client id, and so its own quota.
    */
   public ClientSettings withSharedConnections(ConnectorContext context) {
     Map<String, String> qualified = qualifyClientId(context.declaredRegion());
     return new ClientSettings(
-        this, qualified, new PoolKey(context.jobId(), context.attempt(), context.operatorId(), qualified));
+        this,
+        qualified,
+        new PoolKey(context.jobId(), context.attempt(), context.operatorId(), qualified));
   }
 
   /** Returns settings whose clients have a quota of their own on the brokers. */

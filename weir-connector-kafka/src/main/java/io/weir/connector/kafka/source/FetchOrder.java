@@ -38,7 +38,9 @@ final class FetchOrder {
 
   /** Returns the part of the queue's {@code maxBytes} below which a fetch starts. Thread-safe. */
   long limitBytes(long maxBytes) {
-    return share instanceof FetchShare fair ? Math.min(maxBytes, 2L * fair.getShareBytes()) : maxBytes;
+    return share instanceof FetchShare fair
+        ? Math.min(maxBytes, 2L * fair.getShareBytes())
+        : maxBytes;
   }
 
   /**

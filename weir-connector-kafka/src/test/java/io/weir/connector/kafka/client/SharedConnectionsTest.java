@@ -56,10 +56,12 @@ final class SharedConnectionsTest {
 
   @Test
   void givesADeclaredRegionItsOwnClientId() {
-    ClientSettings settings = ClientSettings.fromParameters(Map.of("bootstrap-servers", "localhost:1"));
+    ClientSettings settings =
+        ClientSettings.fromParameters(Map.of("bootstrap-servers", "localhost:1"));
     for (String region : List.of("", "alerts")) {
       var regionContext = new ConnectorContext("job", "id", 1, 1, "sink", 0, region);
-      assertThat(settings.withSharedConnections(regionContext).createConfig().getString("client.id"))
+      assertThat(
+              settings.withSharedConnections(regionContext).createConfig().getString("client.id"))
           .isEqualTo(region.isEmpty() ? "weir" : "weir.alerts");
     }
   }

@@ -282,7 +282,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     boolean inBurst;
 
     LoopThread(Runnable body, String name) {
-      super(null, body, name, 0, false);
+      super(null, () -> timeMeter.runThread(body), name, 0, false);
       setDaemon(true);
     }
 
@@ -328,7 +328,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     public void run() {
       loopThreads.add(this);
       try {
-        timeMeter.runThread(super::run);
+        super.run();
       } finally {
         loopThreads.remove(this);
       }

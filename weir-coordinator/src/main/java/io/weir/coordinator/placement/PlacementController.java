@@ -34,6 +34,9 @@ final class PlacementController {
   /** The weight of a window in the averages of {@link #getMissingCores}, which span a close. */
   private static final double SMOOTHING_WEIGHT = 0.2;
 
+  /** Exceeds the lag that a window close leaves in a region with enough cores. */
+  private static final double MIN_SHORTAGE_LAG_SECONDS = 5;
+
   private final WorkerTable workers;
   private final WorkerDraining draining;
   private final Deployment deployment;
@@ -186,7 +189,8 @@ final class PlacementController {
     averageReadRate += weight * (measured.getReadRate() - averageReadRate);
     averageLagGrowth += weight * (measured.getLagGrowth() - averageLagGrowth);
     lacksCores =
-        measured.lagsBy(MovePlanner.MIN_LAG_SECONDS)
+        measured.getLag() > MIN_SHORTAGE_LAG_SECONDS * averageReadRate
+            && measured.getReadRate() > 0
             && (yielding
                 || measured.findMaxUtilization() >= RegionLoad.SATURATION
                 || measured.workers().stream()

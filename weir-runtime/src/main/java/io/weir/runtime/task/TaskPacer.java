@@ -50,6 +50,7 @@ final class TaskPacer {
 
   /** Null unless the task has a source. */
   private final @Nullable ReadDeferral readDeferral;
+
   private final DutyCycle dutyCycle = new DutyCycle();
 
   /** The checkpoint of the latest snapshot. An attempt's first checkpoint needs no request. */

@@ -82,8 +82,9 @@ public final class Entry {
     if (end - start <= maxLength) {
       return start;
     }
-    var input = new ByteReader().wrapRange(array, start, end - start);
-    for (int count = countElements(array, start, end); count > maxLength; count--) {
+    int skippedCount = countElements(array, start, end) - maxLength;
+    var input = new ByteReader(array).wrapRange(array, start, end - start);
+    for (; skippedCount > 0; skippedCount--) {
       input.skipBytes(input.readVarInt());
     }
     return input.getPosition();
@@ -91,8 +92,17 @@ public final class Entry {
 
   /** Returns the number of list elements in a range of {@code array}. */
   public static int countElements(byte[] array, int start, int end) {
-    var input = new ByteReader().wrapRange(array, start, end - start);
     int count = 0;
+    int position = start;
+    // While the elements have one length, a step does not wait for the load of the next length.
+    if (start < end && array[start] >= 0) {
+      for (int length = array[start];
+          position + length < end && array[position] == length;
+          position += 1 + length) {
+        count++;
+      }
+    }
+    var input = new ByteReader(array).wrapRange(array, position, end - position);
     for (; input.getRemaining() > 0; count++) {
       input.skipBytes(input.readVarInt());
     }

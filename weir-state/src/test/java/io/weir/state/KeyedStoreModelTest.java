@@ -8,6 +8,7 @@ import io.weir.api.io.Bytes;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
+import io.weir.state.keyed.EntryBatch;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.keyed.StoreLoader;
@@ -124,7 +125,7 @@ final class KeyedStoreModelTest {
       model.put(
           id, List.copyOf(list.subList(Math.max(0, list.size() - MAX_LIST_LENGTH), list.size())));
     } else if (random.nextBoolean()) {
-      mergeEntry(id, values, bytes);
+      mergeEntries(id);
     } else {
       getTable(id)
           .putValue(id.namespace(), createKey(key), bytes.getArray(), 0, bytes.getPosition());
@@ -132,28 +133,39 @@ final class KeyedStoreModelTest {
     }
   }
 
-  /** Concatenates the values, or takes the new one if the stored one is long. */
-  private void mergeEntry(EntryId id, List<Integer> values, ByteWriter bytes) {
-    boolean found =
-        getTable(id)
-            .mergeValue(
-                id.namespace(),
-                createKey(id.key()),
-                new ByteReader(bytes.toByteArray()),
-                (stored, addition) -> {
-                  if (stored.getPosition() > MAX_MERGED_LENGTH * Integer.BYTES) {
-                    stored.setPosition(0);
-                  }
-                  stored.writeBytes(addition.readBytes(addition.getRemaining()));
-                });
-    assertThat(found).isEqualTo(model.containsKey(id));
-    model.merge(
-        id,
-        values,
-        (stored, addition) ->
-            stored.size() > MAX_MERGED_LENGTH
-                ? addition
-                : Stream.concat(stored.stream(), addition.stream()).toList());
+  /** Merges a batch in which keys repeat. A merge concatenates, unless the stored value is long. */
+  private void mergeEntries(EntryId first) {
+    int count = 1 + random.nextInt(6);
+    var batch = new EntryBatch(count);
+    var bytes = new ByteWriter();
+    for (int index = 0; index < count; index++) {
+      var id = new EntryId(first.table(), first.namespace(), first.key() ^ random.nextInt(2));
+      id = getTable(id).equals(getTable(first)) ? id : first;
+      List<Integer> values = random.ints(random.nextInt(5)).boxed().toList();
+      int start = bytes.getPosition();
+      bytes.writeInt(id.key());
+      values.forEach(bytes::writeInt);
+      batch.setEntry(
+          index, createKey(id.key()).hash, start, start + Integer.BYTES, bytes.getPosition());
+      model.merge(
+          id,
+          values,
+          (stored, addition) ->
+              stored.size() > MAX_MERGED_LENGTH
+                  ? addition
+                  : Stream.concat(stored.stream(), addition.stream()).toList());
+    }
+    batch.startBatch(bytes.getArray(), count);
+    getTable(first)
+        .mergeValues(
+            first.namespace(),
+            batch,
+            (stored, addition) -> {
+              if (stored.getPosition() > MAX_MERGED_LENGTH * Integer.BYTES) {
+                stored.setPosition(0);
+              }
+              stored.writeBytes(addition.readBytes(addition.getRemaining()));
+            });
   }
 
   private void checkEntry(EntryId id) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
+import io.weir.state.keyed.EntryBatch;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class LargeWriteModelTest extends TieredStateFixture {
   private static final List<Integer> MAX_LIST_LENGTHS =
       List.of(KeyedStore.NO_LIST, 30, Integer.MAX_VALUE);
+
+  private static final int MERGED_COUNT = 5;
 
   private record EntryId(int maxListLength, int key) {}
 
@@ -100,10 +103,34 @@ final class LargeWriteModelTest extends TieredStateFixture {
       list.add(step);
       model.put(
           id, List.copyOf(list.subList(Math.max(0, list.size() - maxListLength), list.size())));
+    } else if (random.nextInt(4) == 0) {
+      mergeValues(id, key, bytes);
+      model.put(id, List.of(model.getOrDefault(id, List.of(0)).getFirst() + MERGED_COUNT * step));
     } else {
       target.putValue(0, key, bytes, 0, bytes.length);
       model.put(id, List.of(step));
     }
+  }
+
+  /** Each merge adds the leading numbers and grows the value, so a batch can spill its table. */
+  private void mergeValues(EntryId id, StateKey key, byte[] value) {
+    var bytes = new ByteWriter();
+    bytes.writeBytes(key.array);
+    bytes.writeBytes(value);
+    var batch = new EntryBatch(MERGED_COUNT);
+    for (int index = 0; index < MERGED_COUNT; index++) {
+      batch.setEntry(index, key.hash, 0, key.length, bytes.getPosition());
+    }
+    batch.startBatch(bytes.getArray(), MERGED_COUNT);
+    getTable(id.maxListLength())
+        .mergeValues(
+            0,
+            batch,
+            (stored, addition) -> {
+              int sum = Bytes.getInt(stored.getArray(), 0) + addition.readInt();
+              Bytes.putInt(stored.getArray(), 0, sum);
+              stored.writeBytes(addition.readBytes(addition.getRemaining()));
+            });
   }
 
   private Map<EntryId, List<Integer>> scanTables() {

@@ -60,6 +60,11 @@ final class Layers {
   /** Returns false if downloads have started. */
   boolean prefetchEntries(long[] hashes, int count) {
     prefetchTables(hashes, count);
+    return requestEntries(hashes, count);
+  }
+
+  /** Like {@link #prefetchEntries}, for the runs alone. */
+  boolean requestEntries(long[] hashes, int count) {
     return resident || !openLookup().requestEntries(hashes, count, reads.prefetches);
   }
 
@@ -331,13 +336,16 @@ final class Layers {
     frozen = null;
   }
 
-  void prefetchTables(long[] hashes, int count) {
-    if (active != null) {
-      active.prefetchEntries(hashes, count);
-    }
+  /** Returns the candidates of the active table, if there is one, valid until the next call. */
+  long[] prefetchTables(long[] hashes, int count) {
+    long[] candidates = reads.openCandidates(count);
     if (frozen != null) {
-      frozen.prefetchEntries(hashes, count);
+      frozen.prefetchEntries(hashes, count, candidates);
     }
+    if (active != null) {
+      active.prefetchEntries(hashes, count, candidates);
+    }
+    return candidates;
   }
 
   /**

@@ -13,6 +13,7 @@ import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.NativeEntry;
 import io.weir.state.memory.UndoLog;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,20 +64,31 @@ final class Namespace {
     replaceEntry(table, table.findEntry(key), key, kind, array, offset, length);
   }
 
-  /** See {@link StateTable#mergeValue}. */
-  boolean mergeValue(StateKey key, ByteReader addition, MergeOperator operator) {
+  /** See {@link StateTable#mergeValues}. */
+  void mergeValues(EntryBatch batch, MergeOperator operator) {
     MemoryTable table = prepareWrite();
-    long address = table.findEntry(key);
-    ByteWriter value = directory.reads.openValueBuffer();
-    boolean found = layers.readValue(address, key, value);
-    if (found) {
-      operator.mergeValues(value, addition);
-    } else {
-      value.writeBytes(addition.getArray(), addition.getPosition(), addition.getRemaining());
+    long[] candidates = layers.prefetchTables(batch.hashes, batch.getCount());
+    ByteWriter value = directory.reads.getValueBuffer();
+    while (batch.advance()) {
+      StateKey key = batch.getKey();
+      long address = candidates[batch.getIndex()];
+      if (!MemoryTable.isEntryOf(address, key)) {
+        address = table.findEntry(key);
+      }
+      ByteReader addition = batch.getValue();
+      value.setPosition(0);
+      if (layers.readValue(address, key, value)) {
+        operator.mergeValues(value, addition);
+      } else {
+        value.writeBytes(addition.getArray(), addition.getPosition(), addition.getRemaining());
+      }
+      replaceEntry(table, address, key, Entry.PUT, value.getArray(), 0, value.getPosition());
+      if (directory.mustSpill()) {
+        table = prepareWrite();
+        Arrays.fill(candidates, MemoryTable.NO_ENTRY);
+      }
     }
-    replaceEntry(table, address, key, Entry.PUT, value.getArray(), 0, value.getPosition());
     directory.reads.recycleValueBuffer();
-    return found;
   }
 
   void removeEntry(StateKey key) {

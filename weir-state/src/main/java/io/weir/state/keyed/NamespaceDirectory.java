@@ -105,12 +105,16 @@ final class NamespaceDirectory implements AutoCloseable {
 
   /** Precedes a write. A task can pause only between calls, and one call may write any amount. */
   void spillIfWriterCannotPause() {
-    NativeMemory memory = resources.memory();
-    if (excessBytes > MIN_EXCESS_LIMIT_BYTES
-        && excessBytes > memory.getBudgetBytes() / 32 / memory.getHeapBudget().getStoreCount()) {
+    if (mustSpill()) {
       spillAction.run();
       excessBytes = 0;
     }
+  }
+
+  boolean mustSpill() {
+    NativeMemory memory = resources.memory();
+    return excessBytes > MIN_EXCESS_LIMIT_BYTES
+        && excessBytes > memory.getBudgetBytes() / 32 / memory.getHeapBudget().getStoreCount();
   }
 
   /** Logs the changes of the namespaces that no cursor reads, and returns those namespaces. */

@@ -38,6 +38,12 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public boolean requestEntries(long namespace, long[] hashes, int count) {
+    Namespace found = lookUpNamespace(namespace);
+    return found == null || found.layers.requestEntries(hashes, count);
+  }
+
+  @Override
   public void prefetchMemory(long namespace, long[] hashes, int count) {
     Namespace found = lookUpNamespace(namespace);
     if (found != null) {
@@ -79,9 +85,8 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
-  public boolean mergeValue(
-      long namespace, StateKey key, ByteReader addition, MergeOperator operator) {
-    return openNamespace(namespace).mergeValue(key, addition, operator);
+  public void mergeValues(long namespace, EntryBatch batch, MergeOperator operator) {
+    openNamespace(namespace).mergeValues(batch, operator);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.file.PendingReads;
 import io.weir.state.memory.Entry;
+import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.NativeEntry;
 import io.weir.state.memory.NativeLists;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ final class ReadContext {
   private final SequencedSet<Layers> reading = new LinkedHashSet<>();
   private ByteWriter entryBytes = new ByteWriter();
   private ByteWriter valueBuffer = new ByteWriter();
+  private long[] candidates = new long[0];
   private final Entry entry = new Entry();
   private final Set<String> usedTables = new HashSet<>();
 
@@ -53,14 +55,21 @@ final class ReadContext {
     entry.key.wrapRange(0, entryBytes.getArray(), 0, 0);
   }
 
-  /** Returns an empty buffer for a value that is being merged. */
-  ByteWriter openValueBuffer() {
-    valueBuffer.setPosition(0);
+  /** Returns the buffer for values that are being merged. */
+  ByteWriter getValueBuffer() {
     return valueBuffer;
   }
 
   void recycleValueBuffer() {
     valueBuffer = ScratchBuffers.recycleBuffer(valueBuffer);
+  }
+
+  /** Returns an array for {@link MemoryTable#prefetchEntries}. */
+  long[] openCandidates(int count) {
+    if (candidates.length < count) {
+      candidates = new long[count];
+    }
+    return candidates;
   }
 
   void registerTable(String name) {

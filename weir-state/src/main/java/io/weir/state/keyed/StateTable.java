@@ -22,6 +22,9 @@ public interface StateTable {
    */
   boolean prefetchEntries(long namespace, long[] hashes, int count);
 
+  /** Like {@link #prefetchEntries}, but only starts the downloads. */
+  boolean requestEntries(long namespace, long[] hashes, int count);
+
   /** Like {@link #prefetchEntries}, but only loads what is in memory into the CPU's cache. */
   void prefetchMemory(long namespace, long[] hashes, int count);
 
@@ -52,10 +55,11 @@ public interface StateTable {
   void putValue(long namespace, StateKey key, byte[] array, int offset, int length);
 
   /**
-   * Merges {@code addition} into a value with one lookup, or sets it as the value. Returns true if
-   * there was a value. That stays unchanged if {@code operator} throws.
+   * Merges the values of {@code batch} into those of their keys in order, or sets them. It
+   * prefetches the entries in memory itself. If {@code operator} throws, the batch stays at that
+   * entry, whose stored value is unchanged.
    */
-  boolean mergeValue(long namespace, StateKey key, ByteReader addition, MergeOperator operator);
+  void mergeValues(long namespace, EntryBatch batch, MergeOperator operator);
 
   /**
    * Appends a list element without reading or logging the list, and drops the oldest beyond the

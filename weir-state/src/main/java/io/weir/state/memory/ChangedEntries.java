@@ -13,6 +13,7 @@ public final class ChangedEntries {
 
   private static final int MIN_SCANNED_COUNT = 64;
   private static final int BATCH_SIZE = 64;
+  private static final int SCAN_BATCH_BYTES = 4096;
 
   private final MemoryTable table;
 
@@ -138,11 +139,20 @@ public final class ChangedEntries {
   private void scanBatch() {
     visitedCount = 0;
     loadedCount = 0;
-    while (loadedCount < BATCH_SIZE && (scanAddress < scanEnd || openNextPage())) {
-      addresses[loadedCount++] = scanAddress;
-      scanAddress =
-          NativeEntry.getValueAddress(scanAddress) + NativeEntry.getValueCapacity(scanAddress);
+    if (scanAddress == scanEnd && !openNextPage()) {
+      return;
     }
+    // An entry's address depends on the previous header, so the walk alone would miss serially.
+    long end = Math.min(scanEnd, scanAddress + SCAN_BATCH_BYTES);
+    table.loadRange(scanAddress, end);
+    long address = scanAddress;
+    int count = 0;
+    while (count < BATCH_SIZE && address < end) {
+      addresses[count++] = address;
+      address = NativeEntry.getValueAddress(address) + NativeEntry.getValueCapacity(address);
+    }
+    scanAddress = address;
+    loadedCount = count;
   }
 
   private boolean openNextPage() {

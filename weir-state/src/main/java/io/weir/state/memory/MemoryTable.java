@@ -11,6 +11,8 @@ public final class MemoryTable {
   /** The result of {@link #findEntry} for an absent key. */
   public static final long NO_ENTRY = 0;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   final EntryPages pages;
   private final HashIndex index;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -54,23 +56,31 @@ public final class MemoryTable {
     index.reserveSlots(expectedCount);
   }
 
-  /** Loads the slots and then the entries of these hashes, in loops whose cache misses overlap. */
-  public void prefetchEntries(long[] hashes, int count) {
+  /**
+   * Loads the slots and then the entries of these hashes, in loops whose cache misses overlap.
+   *
+   * @param candidates receives for each hash the address of the entry that probably has it, or
+   *     {@link #NO_ENTRY}; see {@link #isEntryOf}
+   */
+  public void prefetchEntries(long[] hashes, int count, long[] candidates) {
     long sum = 0;
     for (int position = 0; position < count; position++) {
       sum += index.loadSlots(getPrefix(hashes[position]));
     }
-    var addresses = new long[count];
-    int addressCount = 0;
     for (int position = 0; position < count; position++) {
       long prefix = getPrefix(hashes[position]);
       long word = index.getWord(index.findSlot(prefix));
-      if (index.getPrefix(word) == prefix) {
-        addresses[addressCount++] = getAddress(word);
-      }
+      candidates[position] = index.getPrefix(word) == prefix ? getAddress(word) : NO_ENTRY;
     }
-    loadEntries(addresses, 0, addressCount);
+    loadEntries(candidates, 0, count);
     loadedSum += sum;
+  }
+
+  /** Returns true if a result of {@link #prefetchEntries} is still the entry of {@code key}. */
+  public static boolean isEntryOf(long candidate, StateKey key) {
+    return candidate != NO_ENTRY
+        && NativeEntry.getKind(candidate) != Entry.ABSENT
+        && NativeEntry.hasKey(candidate, key);
   }
 
   /** Returns the entry's address, or {@link #NO_ENTRY}. */
@@ -89,7 +99,8 @@ public final class MemoryTable {
    * Replaces an entry's value from {@code keptLength} on, and returns the entry's address, which
    * may be new.
    *
-   * @param address what the directly preceding {@link #findEntry} of {@code key} returned
+   * @param address the entry of {@code key}, or what the directly preceding {@link #findEntry} of
+   *     it returned
    */
   public long writeEntry(
       long address, StateKey key, int kind, int keptLength, byte[] array, int offset, int length) {
@@ -166,6 +177,15 @@ public final class MemoryTable {
     return pages.getAddress(index.getReference(word));
   }
 
+  /** Touches each cache line of a range. */
+  void loadRange(long start, long end) {
+    long sum = 0;
+    for (long address = start; address < end; address += CACHE_LINE_BYTES) {
+      sum += NativeMemory.getByte(address);
+    }
+    loadedSum = sum;
+  }
+
   /** Touches the up to three cache lines of each entry, so that the cache misses overlap. */
   void loadEntries(long[] addresses, int start, int end) {
     int middle = prefetchBytes / 2;
@@ -173,10 +193,12 @@ public final class MemoryTable {
     long sum = 0;
     for (int position = start; position < end; position++) {
       long address = addresses[position];
-      sum +=
-          NativeMemory.getByte(address)
-              + NativeMemory.getByte(address + middle)
-              + NativeMemory.getByte(address + last);
+      if (address != NO_ENTRY) {
+        sum +=
+            NativeMemory.getByte(address)
+                + NativeMemory.getByte(address + middle)
+                + NativeMemory.getByte(address + last);
+      }
     }
     loadedSum = sum;
   }
@@ -212,7 +234,7 @@ public final class MemoryTable {
     prefetchBytes = (int) Math.min(byteCount, EntryPages.PADDING_BYTES);
     NativeEntry.writeKey(address, header, key, capacity);
     long reference = pages.getReference(address);
-    if (index.reserveReference(reference)) {
+    if (index.reserveReference(reference) || previous != NO_ENTRY) {
       findEntry(key);
     }
     if (previous == NO_ENTRY) {

@@ -45,8 +45,8 @@ final class AccumulatorPanes implements Panes {
   }
 
   @Override
-  public void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
-    storeEntry(port, pane, key, value);
+  public void storeRecords(int port, PaneBatch batch) {
+    table.mergeValues(batch.getPane(), batch.entries, merger);
   }
 
   @Override

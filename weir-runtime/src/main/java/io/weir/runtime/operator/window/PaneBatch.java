@@ -1,56 +1,95 @@
 package io.weir.runtime.operator.window;
 
 import io.weir.runtime.record.RecordBatch;
-import io.weir.state.keyed.StateTable;
+import io.weir.runtime.record.RecordCursor;
+import io.weir.state.keyed.EntryBatch;
 
-/** Assigns the records of a batch to their panes, and prefetches their entries pane by pane. */
+/** Divides a batch of records into groups of one pane, and keeps the order within each pane. */
 final class PaneBatch {
-  /** With more panes in a batch, each has too few records for their cache misses to overlap. */
-  private static final int MAX_PREFETCHED_PANES = 4;
+  /** A word has a bit for each record. */
+  static final int CAPACITY = Long.SIZE;
 
-  private final RecordBatch batch;
+  /** Each group takes a pass over the batch. The records of further panes are a group each. */
+  private static final int MAX_GROUPED_PANES = 8;
+
+  private static final byte[] NO_BYTES = new byte[0];
+
+  /** The current group. */
+  final EntryBatch entries = new EntryBatch(CAPACITY);
+
+  private final RecordBatch records = new RecordBatch(CAPACITY);
   private final PaneAssigner assigner;
-  private final long[] panes;
-  private final long[] hashes;
+  private final long[] panes = new long[CAPACITY];
 
-  PaneBatch(RecordBatch batch, long paneMillis) {
-    if (batch.hashes.length > Long.SIZE) {
-      throw new IllegalArgumentException(
-          "capacity=" + batch.hashes.length + " exceeds " + Long.SIZE);
-    }
-    this.batch = batch;
+  /** The index in {@code records} of each entry. */
+  private final int[] recordIndexes = new int[CAPACITY];
+
+  private int recordCount;
+  private int groupCount;
+  private long remainingBits;
+
+  PaneBatch(long paneMillis) {
     this.assigner = new PaneAssigner(paneMillis);
-    this.panes = new long[batch.hashes.length];
-    this.hashes = new long[batch.hashes.length];
   }
 
-  /** Follows {@link #prefetchEntries}. */
-  long getPane(int index) {
-    return panes[index];
+  /** Loads the next records of {@code cursor}, without advancing it. */
+  void peekRecords(RecordCursor cursor) {
+    recordCount = cursor.peekBatch(records);
+    for (int index = 0; index < recordCount; index++) {
+      panes[index] = assigner.findPane(records.timestamps[index]);
+    }
+    remainingBits = recordCount == 0 ? 0 : -1L >>> (CAPACITY - recordCount);
+    groupCount = 0;
   }
 
-  /** Returns false if downloads for the first pane have started. {@code count} is positive. */
-  boolean prefetchEntries(StateTable table, int count) {
-    for (int index = 0; index < count; index++) {
-      panes[index] = assigner.findPane(batch.timestamps[index]);
+  /** Moves to the next group, if there is one. */
+  boolean selectGroup(RecordCursor cursor) {
+    if (remainingBits == 0) {
+      return false;
     }
-    long remainingBits = -1L >>> (Long.SIZE - count);
-    for (int round = 0; round < MAX_PREFETCHED_PANES && remainingBits != 0; round++) {
-      int first = Long.numberOfTrailingZeros(remainingBits);
-      long pane = panes[first];
-      int hashCount = 0;
-      for (int index = first; index < count; index++) {
-        int match = panes[index] == pane ? 1 : 0;
-        hashes[hashCount] = batch.hashes[index];
-        hashCount += match;
-        remainingBits ^= (long) match << index;
-      }
-      if (round > 0) {
-        table.prefetchMemory(pane, hashes, hashCount);
-      } else if (!table.prefetchEntries(pane, hashes, hashCount)) {
-        return false;
-      }
+    int first = Long.numberOfTrailingZeros(remainingBits);
+    int end = groupCount++ < MAX_GROUPED_PANES ? recordCount : first + 1;
+    long groupBits = 0;
+    for (int index = first; index < end; index++) {
+      groupBits |= (panes[index] == panes[first] ? 1L : 0) << index;
     }
+    remainingBits &= ~groupBits;
+    int count = 0;
+    for (; groupBits != 0; groupBits &= groupBits - 1) {
+      int index = Long.numberOfTrailingZeros(groupBits);
+      recordIndexes[count] = index;
+      entries.setEntry(
+          count++,
+          records.hashes[index],
+          records.keyStarts[index],
+          records.valueStarts[index],
+          records.valueEnds[index]);
+    }
+    entries.startBatch(cursor.getArray(), count);
     return true;
+  }
+
+  long getPane() {
+    return panes[recordIndexes[0]];
+  }
+
+  /** Returns the timestamp of the current entry. */
+  long getTimestamp() {
+    return records.timestamps[recordIndexes[entries.getIndex()]];
+  }
+
+  /** Moves {@code cursor} past all records. */
+  void skipRecords(RecordCursor cursor) {
+    cursor.skipRecords(records, recordCount);
+    releaseArray();
+  }
+
+  /** Moves {@code cursor} to the record of the current entry, which a failure report names. */
+  void skipToFailure(RecordCursor cursor) {
+    cursor.skipRecords(records, recordIndexes[Math.max(0, entries.getIndex())] + 1);
+  }
+
+  void releaseArray() {
+    entries.startBatch(NO_BYTES, 0);
   }
 }

@@ -9,6 +9,7 @@ import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import io.weir.state.file.StoredKey;
+import io.weir.state.keyed.EntryBatch;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.MergeOperator;
 import io.weir.state.keyed.StateTable;
@@ -106,11 +107,25 @@ public final class PaneTable {
     return getTable(level).getValue(getNamespace(level, pane), getKey(level, pane, key), value);
   }
 
-  /** Merges into the key's value on one level. Unpacking yields the key's others. */
+  /** Merges into each key's value on one level. Unpacking yields the key's others. */
+  void mergeValues(long pane, EntryBatch batch, MergeOperator operator) {
+    if (selectLevel(pane) == 0) {
+      unpacked.mergeValues(pane, batch, operator);
+      return;
+    }
+    while (batch.advance()) {
+      mergeValue(pane, batch.getKey(), batch.getValue(), operator);
+    }
+  }
+
+  /** Like {@link #mergeValues}, for one entry. */
   void mergeValue(long pane, StateKey key, ByteReader addition, MergeOperator operator) {
     int level = selectLevel(pane);
     getTable(level)
-        .mergeValue(getNamespace(level, pane), getKey(level, pane, key), addition, operator);
+        .mergeValues(
+            getNamespace(level, pane),
+            EntryBatch.copyEntry(getKey(level, pane, key), addition),
+            operator);
     recordWrite(level, pane);
   }
 

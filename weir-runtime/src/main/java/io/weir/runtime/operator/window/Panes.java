@@ -12,7 +12,8 @@ interface Panes {
   /** Returns the table of each port. */
   List<PaneTable> getTables();
 
-  void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value);
+  /** Stores the current group of {@code batch}. */
+  void storeRecords(int port, PaneBatch batch);
 
   /** Adds the whole value of an entry that has been unpacked. */
   void storeEntry(int port, long pane, StateKey key, ByteReader value);

@@ -11,6 +11,7 @@ import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.state.StateKey;
+import io.weir.state.keyed.EntryBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -114,7 +115,7 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     @Override
-    public void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
+    void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
       segments.get(port).appendRecord(pane, key, timestamp, value);
     }
 
@@ -182,7 +183,16 @@ abstract sealed class RecordPanes implements Panes {
   }
 
   @Override
-  public void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
+  public final void storeRecords(int port, PaneBatch batch) {
+    EntryBatch entries = batch.entries;
+    long pane = batch.getPane();
+    ports.get(port).table.unpacked.prefetchMemory(pane, entries.hashes, entries.getCount());
+    while (entries.advance()) {
+      storeRecord(port, pane, entries.getKey(), batch.getTimestamp(), entries.getValue());
+    }
+  }
+
+  void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
     ports.get(port).appendRecord(pane, key, timestamp, value);
   }
 

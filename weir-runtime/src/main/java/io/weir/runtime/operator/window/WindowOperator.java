@@ -2,7 +2,6 @@ package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
 import io.weir.api.Windows;
-import io.weir.api.io.ByteReader;
 import io.weir.api.state.StateSpec;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.operator.Operator;
@@ -10,11 +9,10 @@ import io.weir.runtime.operator.keyed.InputWatermarks;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.record.CurrentRecord;
-import io.weir.runtime.record.RecordBatch;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import io.weir.state.StateKey;
+import io.weir.state.keyed.EntryBatch;
 import io.weir.state.keyed.StateTable;
 import java.util.List;
 
@@ -24,10 +22,8 @@ import java.util.List;
  * checkpoint holds only the position of the firing.
  */
 final class WindowOperator implements Operator {
-  private static final int RECORDS_PER_CALL = 64;
-
   /** A window of one record takes two steps, so firing keeps up with such windows. */
-  private static final int STEPS_PER_CALL = 2 * RECORDS_PER_CALL;
+  private static final int STEPS_PER_CALL = 2 * PaneBatch.CAPACITY;
 
   private static final Window NO_WINDOW = new Window(StateTable.NO_NAMESPACE, Times.END);
 
@@ -40,8 +36,7 @@ final class WindowOperator implements Operator {
   private final InputWatermarks watermarks;
   private final WindowFiring firing;
   private final StatePrefetcher prefetcher;
-  private final RecordBatch batch = new RecordBatch(RECORDS_PER_CALL);
-  private final PaneBatch paneBatch;
+  private final PaneBatch batch;
 
   /** A lower bound on the panes with records. */
   private long firstPane;
@@ -57,7 +52,7 @@ final class WindowOperator implements Operator {
     this.signals = setup.context().signals();
     this.sizeMillis = windows.sizeMillis();
     this.slideMillis = windows.slideMillis();
-    this.paneBatch = new PaneBatch(batch, windows.paneMillis());
+    this.batch = new PaneBatch(windows.paneMillis());
     this.panes = panes;
     this.tables = panes.getTables().toArray(PaneTable[]::new);
     this.watermarks = new InputWatermarks(setup);
@@ -78,33 +73,28 @@ final class WindowOperator implements Operator {
 
   @Override
   public void processRecords(int port, RecordCursor cursor) {
-    int count = cursor.peekBatch(batch);
-    if (count == 0 || !paneBatch.prefetchEntries(tables[port].unpacked, count)) {
+    batch.peekRecords(cursor);
+    if (!batch.selectGroup(cursor)) {
       return;
     }
-    byte[] array = cursor.getArray();
-    var key = new StateKey();
-    var value = new ByteReader(array);
-    int startedCount = 0;
+    EntryBatch entries = batch.entries;
+    if (!tables[port].unpacked.requestEntries(
+        batch.getPane(), entries.hashes, entries.getCount())) {
+      batch.releaseArray();
+      return;
+    }
     try {
       do {
-        int index = startedCount++;
-        int keyStart = batch.keyStarts[index];
-        int valueStart = batch.valueStarts[index];
-        long pane = paneBatch.getPane(index);
-        panes.storeRecord(
-            port,
-            pane,
-            key.wrapRange(batch.hashes[index], array, keyStart, valueStart - keyStart),
-            batch.timestamps[index],
-            value.wrapRange(array, valueStart, batch.valueEnds[index] - valueStart));
-        if (pane < firstPane) {
+        panes.storeRecords(port, batch);
+        if (batch.getPane() < firstPane) {
           findNextWindow();
         }
-      } while (startedCount < count && !signals.isUrgent());
-    } finally {
-      cursor.skipRecords(batch, startedCount);
+      } while (batch.selectGroup(cursor));
+    } catch (Throwable failure) {
+      batch.skipToFailure(cursor);
+      throw failure;
     }
+    batch.skipRecords(cursor);
   }
 
   @Override

@@ -25,7 +25,7 @@ The window table did not change, so its row shows the noise.
 The first guess was that bytes and copies cost most. They were a third. Each batch of 16 KiB woke a window task for 150 records, each grant woke a source, and every source reported its time to every task ten times a second.
 The code of a slice also runs too rarely for the C2 compiler, and with cold caches.
 
-No output waits for a frame into a window before a close. Such frames now carry a flag, with which they wait in the link and in the receiver's queue. One timer of the attempt wakes the receivers after 100 ms.
+No output waits for a frame into a window before a close. Such frames now carry a flag, with which they wait in the link and in the receiver's queue. One timer of the attempt wakes the receivers.
 A sender sets the flag only while half of its window remains, so a saturated channel behaves as before. A marker and the flush for a close have no flag.
 
 **Failed: the receiver infers the sender's credit.** It repeated a deferred grant once it had received half of the window before it, as relayed channels did. It cannot tell whether that grant has arrived,
@@ -34,3 +34,17 @@ so on a fast channel it repeated every one. A second flag now tells it whether t
 ## The writer
 
 A copy of `InlinedAccumulatorWriter` for each edge inlines the key function, the accumulator's constructor and both codecs. Its gain is within the noise of this job, which has few types.
+
+## Light workers
+
+Ten workers with 7 window tasks and 5,000 readings/s each, behind relays, with two sources and four sink shards:
+`SUBMIT_ARGUMENTS='--param weir.relay-min-workers=4 --param weir.narrow-parallelism=2' benchmarks/workloads/shuffle/run 50000 200000 50 --workers 10 --hosts 2 --threads 7 --worker-memory 1500m`.
+Figures are means for one worker, relays included, from one profiled run each.
+
+| | event loops, ms/s (switches/s) | network | timer |
+| --- | --- | --- | --- |
+| before | 14.5 (38) | 15.4 (51) | 8.9 (46) |
+| after | 7.0 (10) | 8.0 (24) | 3.7 (18) |
+
+**Failed: one wake-up delay of 100 ms.** A relay already delivers once per tick, so the timer only added two wake-ups to each delivery. The delay is now 1 s until 512 KiB wait.
+Each task also reported its time downstream on its own timer. Those reports now fall on multiples of their interval, and are deferred. What remains is mostly the network's tick and its pings.

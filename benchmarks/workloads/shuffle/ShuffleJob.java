@@ -22,7 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Aggregates generated readings by meter like the grid job, and writes their count and power. */
+/** Aggregates generated readings by meter like the grid job, and writes the count and power of each. */
 public final class ShuffleJob implements Job {
   private static final int PARTITION_COUNT = 12;
   private static final long WINDOW_MILLIS = Duration.ofDays(1).toMillis();
@@ -70,11 +70,7 @@ public final class ShuffleJob implements Job {
     }
   }
 
-  public record Total(long count, long power) {
-    Total mergeWith(Total other) {
-      return new Total(count + other.count, power + other.power);
-    }
-  }
+  public record Total(long count, long power) {}
 
   @Override
   public void buildGraph(Graph graph, Parameters parameters) {
@@ -85,23 +81,19 @@ public final class ShuffleJob implements Job {
             partitionRate,
             partitionRate * parameters.getLong("seconds", 0, 1),
             parameters.getInt("meters", 0, 1));
-    Windows windows = Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS));
     graph
         .readFrom("readings", source, EventTime.<Reading>ofLogTime().withoutJumpConfirmation())
         .keyBy(String.class, Reading::meter)
-        .window(windows)
+        .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
         .aggregate(Summary.class, Summary::summarizeReading, Summary::mergeWith)
         .process(
             "meters",
             Total.class,
             (_, summary, context) -> context.emit(new Total(summary.count, summary.totalPower)))
-        .windowAll(windows)
-        .aggregate(Total.class, (total, _) -> total, Total::mergeWith)
-        .process("total", Total.class, (_, total, context) -> context.emit(total))
         .writeTo(
             "output",
             FileSink.of(
-                Path.of(parameters.getString("output")), FileFormat.ofJsonLines(Total.class, JsonNaming.SNAKE_CASE)));
+                Path.of(parameters.getString("output")), FileFormat.ofJsonLines(Total.class, JsonNaming.SNAKE_CASE)).withUnorderedShards(4));
   }
 
   /** A partition's records become readable at {@code partitionRate} from {@code startMillis}. */

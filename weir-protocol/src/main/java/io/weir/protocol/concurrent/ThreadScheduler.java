@@ -131,6 +131,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   @Override
   public void executeAction(Runnable action) {
     if (lightlyLoaded) {
+      // If the caller is the timer, this spares it a wake-up by the thread that starts the action.
+      scheduleOverrunCheck();
       serialQueue.addAction(action);
     } else {
       loopPool.execute(action);

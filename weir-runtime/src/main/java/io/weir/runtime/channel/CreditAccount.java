@@ -21,7 +21,7 @@ final class CreditAccount {
 
   CreditAccount(ChannelContext context) {
     this.context = context;
-    deferral = new FrameDeferral(context, FrameDeferral.MAX_DELAY_NANOS);
+    deferral = new FrameDeferral(context, FrameDeferral.MAX_LINK_DELAY_NANOS);
   }
 
   /** Returns the cost of an uncompressed {@code frame}. */
@@ -62,7 +62,7 @@ final class CreditAccount {
         Frames.createFrame(context.id(), Frames.GRANT, Frames.BODY + Long.BYTES + Integer.BYTES);
     Bytes.putLong(frame, Frames.BODY, grantedLimit);
     Bytes.putInt(frame, Frames.BODY + Long.BYTES, grantedWindowBytes);
-    deferral.markFrame(frame, senderHasSpareCredit);
+    deferral.markFrame(frame, senderHasSpareCredit && deferral.coversBatches());
     // On shared memory, this pair of calls wakes the peer without this worker's network thread.
     context.link().bufferMessage(frame);
     if (!Frames.isDeferred(frame)) {

@@ -10,14 +10,18 @@ import java.util.concurrent.TimeUnit;
  */
 public final class FrameDeferral {
   /** The longest time until a deferred frame in a task's queue wakes the task. */
-  public static final long WAKE_UP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  public static final long MAX_WAKE_UP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  static final long MAX_DELAY_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(2 * Network.TICK_MILLIS) + WAKE_UP_DELAY_NANOS;
+  /** The longest time in the sender's link and in that of a relay. */
+  static final long MAX_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * Network.TICK_MILLIS);
+
+  static final long MAX_DELAY_NANOS = MAX_LINK_DELAY_NANOS + MAX_WAKE_UP_DELAY_NANOS;
 
   /** When the frames of a channel may wait. */
   public enum Policy {
     NEVER,
+    /** Only those that report the time. */
+    ONLY_REPORTS,
     /**
      * Only frames that are far apart, so that a marker finds few records that are not processed.
      */
@@ -33,8 +37,13 @@ public final class FrameDeferral {
   /** A channel is slow if its previous frame is at least {@code slowIntervalNanos} older. */
   FrameDeferral(ChannelContext context, long slowIntervalNanos) {
     this.context = context;
-    minIntervalNanos = context.deferral() == Policy.ALWAYS ? 0 : slowIntervalNanos;
+    minIntervalNanos = context.deferral() == Policy.WHILE_SLOW ? slowIntervalNanos : 0;
     frameNanos = context.nanoClock().getAsLong();
+  }
+
+  /** Returns true if the policy covers full batches and their grants. */
+  boolean coversBatches() {
+    return context.deferral() != Policy.ONLY_REPORTS;
   }
 
   /** Marks a new {@code frame} as deferred, if {@code canWait} and the policy allow it. */

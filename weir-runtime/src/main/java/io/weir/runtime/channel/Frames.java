@@ -86,6 +86,11 @@ public final class Frames {
     frame[TYPE] |= SPARE_CREDIT_FLAG;
   }
 
+  /** Returns the length of a frame, or for a COMPRESSED one that of its header and records. */
+  public static int getExpandedLength(byte[] frame) {
+    return getType(frame) == COMPRESSED ? Bytes.getInt(frame, RECORDS_END) : frame.length;
+  }
+
   public static int getEdgeIndex(byte[] frame) {
     return Bytes.getShort(frame, EDGE);
   }

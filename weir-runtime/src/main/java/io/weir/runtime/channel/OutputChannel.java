@@ -48,7 +48,7 @@ public final class OutputChannel {
     this.maxBatchBytes = Math.max(MIN_BATCH_BYTES, maxBatchBytes);
     this.batchLimit = this.maxBatchBytes;
     this.unsent = new FrameQueue(context.storage());
-    this.deferral = new FrameDeferral(context, FrameDeferral.MAX_DELAY_NANOS / 8);
+    this.deferral = new FrameDeferral(context, FrameDeferral.MAX_LINK_DELAY_NANOS / 8);
     this.appender =
         context.log() == null ? null : new LogAppender(context, context.log(), this.maxBatchBytes);
   }
@@ -191,7 +191,7 @@ public final class OutputChannel {
 
   /** Queues a full batch, with or without credit. */
   public void flushBatch(long time) {
-    queueBatch(time, true);
+    queueBatch(time, deferral.coversBatches());
   }
 
   private void queueBatch(long time, boolean canWait) {

@@ -58,20 +58,6 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
     return new EdgeDemand(needsMarker, schedules);
   }
 
-  /**
-   * Returns true if only sinks follow the vertex {@code vertexIndex}, directly or behind aligned
-   * windows.
-   */
-  public static boolean precedesOnlyWindowsAndSinks(PhysicalGraph graph, int vertexIndex) {
-    return graph.getEdges().stream()
-        .filter(edge -> edge.sourceVertex() == vertexIndex)
-        .allMatch(
-            edge ->
-                edge.consumer().operation() instanceof Operation.Write
-                    || (findAlignedWindows(edge.consumer().operation()) != null
-                        && precedesOnlyWindowsAndSinks(graph, edge.targetVertex())));
-  }
-
   /** Returns the demand of all {@code demands} together. */
   static EdgeDemand mergeDemands(List<EdgeDemand> demands) {
     var schedules = new HashSet<CloseSchedule>();

@@ -40,7 +40,7 @@ public final class EdgeRule {
     SINK,
     /** Tumbling or sliding windows, which need the time only at a close. */
     ALIGNED_WINDOWS,
-    /** Such windows, behind which no operator needs the time between two closes either. */
+    /** Such windows, if only sinks follow them. */
     FINAL_WINDOWS,
     /** An operator whose records wait for this edge, such as a join for its versions. */
     WAITING_OPERATOR,
@@ -155,7 +155,7 @@ public final class EdgeRule {
 
   /** Returns true if no output waits for a flush at this time. */
   public boolean canDeferFlush() {
-    return consumer == Consumer.FINAL_WINDOWS && time < unflushedCloseTime;
+    return onlyReportsTime() && time < unflushedCloseTime;
   }
 
   /** Returns the time until the next flush, or {@link RequestRule#NEVER}. */
@@ -164,6 +164,10 @@ public final class EdgeRule {
       return RequestRule.NEVER;
     }
     long delayNanos = flushNanos + flushIntervalNanos - nowNanos;
+    if (onlyReportsTime()) {
+      // The tasks of a worker flush at the same multiples of the interval, in one wake-up.
+      delayNanos -= Math.floorMod(flushNanos, flushIntervalNanos);
+    }
     if (consumer != Consumer.WAITING_OPERATOR) {
       if (awaitsMarker()) {
         return RequestRule.NEVER;
@@ -174,5 +178,9 @@ public final class EdgeRule {
       delayNanos = Math.min(delayNanos, closeFlushNanos + markerTimeoutNanos - nowNanos);
     }
     return Math.max(0, delayNanos);
+  }
+
+  private boolean onlyReportsTime() {
+    return consumer == Consumer.SINK || consumer == Consumer.FINAL_WINDOWS;
   }
 }

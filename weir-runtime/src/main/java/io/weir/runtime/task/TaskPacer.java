@@ -368,7 +368,9 @@ final class TaskPacer {
     if (EdgeDemand.findAlignedWindows(operation) == null) {
       return EdgeRule.Consumer.OTHER_OPERATOR;
     }
-    return EdgeDemand.precedesOnlyWindowsAndSinks(setup.graph(), graphEdge.targetVertex())
+    return setup.graph().getEdges().stream()
+            .filter(next -> next.sourceVertex() == graphEdge.targetVertex())
+            .allMatch(next -> next.consumer().operation() instanceof Operation.Write)
         ? EdgeRule.Consumer.FINAL_WINDOWS
         : EdgeRule.Consumer.ALIGNED_WINDOWS;
   }

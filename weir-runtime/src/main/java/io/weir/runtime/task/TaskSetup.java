@@ -91,9 +91,11 @@ public record TaskSetup(
   /** A sink's input comes in bursts, which no earlier frame predicts. */
   private FrameDeferral.Policy selectDeferral(ChannelId channel) {
     int targetVertex = getPlan().edges().get(channel.edgeIndex()).targetVertex();
-    if (host.getEdgeLog(channel.edgeIndex()) != null
-        || getPlan().vertices().get(targetVertex).kind() == JobPlan.VertexKind.SINK) {
+    if (host.getEdgeLog(channel.edgeIndex()) != null) {
       return FrameDeferral.Policy.NEVER;
+    }
+    if (getPlan().vertices().get(targetVertex).kind() == JobPlan.VertexKind.SINK) {
+      return FrameDeferral.Policy.ONLY_REPORTS;
     }
     Operation operation = graph.getEdges().get(channel.edgeIndex()).consumer().operation();
     if (EdgeDemand.findAlignedWindows(operation) != null) {

@@ -123,7 +123,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     var channelMemory = new ChannelMemory(deployment.plan(), taskIds, services.buffers());
     taskIds.forEach(
         id -> slots.put(id, new TaskSlot(slotContext, id, channelMemory.createLimit(id))));
-    deferredWakeUps = new DeferredWakeUps(services.scheduler(), slots.values());
+    deferredWakeUps = new DeferredWakeUps(services.scheduler(), this::wakeTasksWithFrames);
     var context =
         new CheckpointContext(
             deployment,
@@ -192,7 +192,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
       forwarded |= receiver == null;
       hasMarker |= Frames.getType(channelFrame) == Frames.MARKER;
       if (receiver != null && Frames.isDeferred(channelFrame)) {
-        deferredWakeUps.scheduleWakeUps();
+        deferredWakeUps.addFrame(Frames.getExpandedLength(channelFrame));
       } else if (receiver != null
           && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
         receivers.add(receiver);
@@ -359,6 +359,14 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
             slot.actor.executeAction(task -> task.handleCommit(checkpointId));
           }
         });
+  }
+
+  private void wakeTasksWithFrames() {
+    for (TaskSlot slot : slots.values()) {
+      if (slot.actor.hasQueuedFrames()) {
+        slot.actor.wakeUp();
+      }
+    }
   }
 
   /** Returns the local task that has queued {@code frame}, or null if it was forwarded. */

@@ -68,6 +68,16 @@ final class EdgeRuleTest {
     assertThat(rule.canDeferFlush()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"10", "700", "2000"})
+  void reportsTheTimeToASinkAtMultiplesOfTheInterval(long flushMillis) {
+    var rule = new EdgeRule(new EdgeDemand(true, Set.of()), EdgeRule.Consumer.SINK, 1, 2, 1, 0);
+    long nowNanos = MILLISECONDS.toNanos(flushMillis);
+    rule.recordFlush(true, nowNanos);
+    rule.recordProgress(0, 10_000);
+    assertThat(nowNanos + rule.getFlushDelayNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(2001));
+  }
+
   @Test
   void repeatsAFlushUntilEveryChannelHadCredit() {
     EdgeRule rule = createRule(false, 2800, 25);

@@ -28,6 +28,11 @@ final class ShardPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardPublisher.class);
   private static final Backoff BACKOFF = new Backoff(5, 1000);
 
+  /** For the retries of the first 10 s, so that output resumes soon after a server's failover. */
+  private static final Backoff FAILOVER_BACKOFF = new Backoff(5, 200);
+
+  private static final int FAILOVER_RETRY_COUNT = 54;
+
   /** Outlasts a leader election. In a longer outage, no transaction stays open. */
   private static final long MAX_PREPARED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -37,7 +42,7 @@ final class ShardPublisher {
   private static final long STALLED_CALL_SECONDS = 5;
 
   /** The retries of about a second, in which the other shards normally make their claims. */
-  private static final int SILENT_BARRIER_RETRY_COUNT = 8;
+  private static final int SILENT_BARRIER_RETRY_COUNT = 10;
 
   private static final String BARRIER_CAUSE =
       "the shard waits until the sink's other shards have checked their progress";
@@ -244,7 +249,8 @@ final class ShardPublisher {
   }
 
   private void scheduleRetry(String cause, ChunkRange chunks) {
-    long backoffMillis = BACKOFF.computeDelayMillis(failureCount++);
+    Backoff backoff = failureCount < FAILOVER_RETRY_COUNT ? FAILOVER_BACKOFF : BACKOFF;
+    long backoffMillis = backoff.computeDelayMillis(failureCount++);
     if (!cause.isEmpty()) {
       logRetry(backoffMillis, cause);
     }

@@ -192,7 +192,7 @@ final class StandbyTest {
           ObjectContent.wrapBytes(new byte[0]));
     }
     getWorker(getMember()).proposeCommit(checkpointId);
-    cluster.advanceClock(30_000);
+    cluster.advanceClock(40_000);
   }
 
   private void addWorker(String hostLabel) {

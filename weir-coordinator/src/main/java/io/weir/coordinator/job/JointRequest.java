@@ -32,7 +32,7 @@ final class JointRequest {
   private static final long OPTIONAL_CUT_MILLIS = 15_000;
 
   /** How long an update first halts a healthy region for a slower one, before it releases it. */
-  private static final long MAX_WAIT_MILLIS = 3000;
+  private static final long MAX_WAIT_MILLIS = 500;
 
   /** The state of the record that puts the request into effect. */
   private enum WriteState {

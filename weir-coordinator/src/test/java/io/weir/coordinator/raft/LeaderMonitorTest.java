@@ -16,7 +16,7 @@ final class LeaderMonitorTest {
 
   @BeforeEach
   void receiveRegularKeepalives() {
-    receiveKeepalives(5000, "leader", "follower");
+    receiveKeepalives(40_000, "leader", "follower");
   }
 
   @Test

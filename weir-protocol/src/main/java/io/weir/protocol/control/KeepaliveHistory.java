@@ -20,7 +20,12 @@ public final class KeepaliveHistory {
 
   private static final long MAX_REGULAR_GAP_MILLIS = 250;
 
-  private long lastMillis = Long.MIN_VALUE / 2;
+  /** Assumed until the gaps are known: a process that has just started stalls most. */
+  private static final long INITIAL_GAP_MILLIS = 500;
+
+  private static final long NEVER_MILLIS = Long.MIN_VALUE / 2;
+
+  private long lastMillis = NEVER_MILLIS;
   private long regularSinceMillis;
 
   /** The longest gap, each halved for every half-life between its end and {@code lastMillis}. */
@@ -29,9 +34,11 @@ public final class KeepaliveHistory {
   public void recordArrival(long nowMillis) {
     long gapMillis = nowMillis - lastMillis;
     peakGapMillis =
-        Math.max(
-            gapMillis <= MAX_JITTER_MILLIS ? gapMillis : 0,
-            peakGapMillis * StrictMath.pow(0.5, gapMillis / GAP_HALF_LIFE_MILLIS));
+        lastMillis == NEVER_MILLIS
+            ? INITIAL_GAP_MILLIS
+            : Math.max(
+                gapMillis <= MAX_JITTER_MILLIS ? gapMillis : 0,
+                peakGapMillis * StrictMath.pow(0.5, gapMillis / GAP_HALF_LIFE_MILLIS));
     regularSinceMillis = gapMillis > MAX_REGULAR_GAP_MILLIS ? nowMillis : regularSinceMillis;
     lastMillis = nowMillis;
   }

@@ -147,6 +147,21 @@ final class StandbyTest {
   }
 
   @Test
+  void replacesAllWorkersOfASilentZoneInOneStep() throws IOException {
+    parameters.put(RuntimeParameters.SMALL_REGION_MIN_WORKERS, "2");
+    startJob("a1", "a2", "a3", "b1", "b2", "b3");
+    List<NodeAddress> members = getRegion().record().deployment().placement().workers();
+    List<NodeAddress> standbys = getRegion().standbys();
+
+    pauseNode(members.getFirst().id(), 60_000);
+    cluster.advanceClock(100);
+    pauseNode(members.getLast().id(), 60_000);
+    cluster.advanceClock(450 + TRANSITION_MILLIS);
+
+    assertThat(getRegion().record().deployment().placement().workers()).isEqualTo(standbys);
+  }
+
+  @Test
   void hasNoStandbyIfTheJobDisablesIt() throws IOException {
     parameters.put(RuntimeParameters.STANDBY, "false");
     startJob("a1", "b1", "c1");

@@ -46,15 +46,17 @@ public final class KeepaliveTable {
         && suspect.history.isSilent(other.history, workers.getMillis());
   }
 
-  /** Returns true while a worker's keepalive is overdue, until its heartbeats are too. */
+  /** Returns true while a running worker's keepalive is overdue, until its heartbeats are too. */
   public boolean hasOverdueSender() {
+    return senders.keySet().stream()
+        .anyMatch(worker -> isOverdue(worker) && workers.getWorker(worker) != null);
+  }
+
+  boolean isOverdue(NodeAddress worker) {
     long nowMillis = workers.getMillis();
-    return senders.entrySet().stream()
-        .anyMatch(
-            sender ->
-                !sender.getValue().regionIds.isEmpty()
-                    && !sender.getValue().history.isCurrentAt(nowMillis)
-                    && sender.getValue().history.isCurrentAt(nowMillis - WorkerTable.SILENCE_MILLIS)
-                    && workers.getWorker(sender.getKey()) != null);
+    return senders.get(worker) instanceof Sender sender
+        && !sender.regionIds.isEmpty()
+        && !sender.history.isCurrentAt(nowMillis)
+        && sender.history.isCurrentAt(nowMillis - WorkerTable.SILENCE_MILLIS);
   }
 }

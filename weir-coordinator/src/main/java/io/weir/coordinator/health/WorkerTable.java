@@ -416,18 +416,12 @@ public final class WorkerTable {
    * Workers that failed at one instant sent their last heartbeats up to a period apart. This keeps
    * the next attempt off those whose timeout has yet to pass, until their next heartbeat.
    */
-  void expireOverdueWorkers() {
+  public void expireOverdueWorkers() {
     for (Worker worker : workers.values()) {
-      if (getMillis() - worker.lastSeenMillis > SILENCE_MILLIS / 2) {
+      if (getMillis() - worker.lastSeenMillis > SILENCE_MILLIS / 2
+          || keepalives.isOverdue(worker.address)) {
         worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
       }
-    }
-  }
-
-  /** Makes a worker that has missed its keepalives unavailable, until its next heartbeat. */
-  public void expireWorker(NodeAddress address) {
-    if (workers.get(address) instanceof Worker worker) {
-      worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
     }
   }
 

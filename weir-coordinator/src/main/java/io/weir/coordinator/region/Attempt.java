@@ -97,7 +97,7 @@ final class Attempt {
   /** Returns why the attempt has lost a worker, or null. */
   LossDetector.@Nullable Loss findLoss(boolean committed, CommitProgress progress) {
     if (moves.getStandbys().findSilentMember() instanceof NodeAddress member) {
-      workers.expireWorker(member);
+      workers.expireOverdueWorkers();
       return new LossDetector.Loss(member.id() + " is silent", false);
     }
     return losses.findLoss(

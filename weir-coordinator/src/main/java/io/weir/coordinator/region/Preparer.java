@@ -1,5 +1,7 @@
 package io.weir.coordinator.region;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.weir.coordinator.commit.CommitLog;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.planning.JobPlanning;
@@ -24,6 +26,8 @@ import java.util.concurrent.TimeUnit;
  * round: the successor's base is chosen after the fence, and a worker reads what it lacks of that.
  */
 final class Preparer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Preparer.class);
+
   /** After a round that is this short, the switch has about as little left to load. */
   private static final long SHORT_ROUND_MILLIS = 500;
 
@@ -121,6 +125,12 @@ final class Preparer {
               || result.isDone()
               || results.values().stream()
                   .allMatch(each -> each.succeeded && each.durationMillis < SHORT_ROUND_MILLIS)) {
+            LOGGER.info(
+                "job={} has prepared its next attempt: roundCount={} lastRoundMillis={} failedWorkerCount={}",
+                running.job().region().qualifyName(running.job().name()),
+                MAX_ROUND_COUNT - remainingCount + 1,
+                results.values().stream().mapToLong(Result::durationMillis).max().orElse(0),
+                results.values().stream().filter(each -> !each.succeeded).count());
             result.complete(null);
           } else {
             repeatRounds(target, placement, remainingCount - 1, result);

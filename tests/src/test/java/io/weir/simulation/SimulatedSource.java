@@ -185,7 +185,7 @@ final class SimulatedSource<T> implements Source<T> {
 
     @Override
     public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-      // A warm-up, whose attempt is 0, creates a reader and never polls it.
+      // The reads of a warm-up or a dry run, whose attempt is 0, do not count.
       hasReader |= context.attempt() > 0;
       if (context.jobSequence() > jobSequence) {
         // A job from a savepoint reuses the attempt numbers that follow the savepoint's.
@@ -260,7 +260,7 @@ final class SimulatedSource<T> implements Source<T> {
                 + ", before acknowledgedOffsets="
                 + acknowledgedOffsets);
       }
-      if (partition >= copy.fetchPartitionCount() && copy.additionMillis < 0) {
+      if (partition >= copy.fetchPartitionCount() && copy.additionMillis < 0 && attempt > 0) {
         copy.additionMillis = queue.getMillis();
       }
       offsets.put(partition, (int) Math.max(0, startOffset));
@@ -319,6 +319,9 @@ final class SimulatedSource<T> implements Source<T> {
 
     @Override
     public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
+      if (attempt == 0) {
+        queue.reportViolation("P1: a dry run acknowledges nextOffsets=" + nextOffsets);
+      }
       copy.acknowledgingAttempt = Math.max(copy.acknowledgingAttempt, attempt);
       nextOffsets.forEach(
           (partition, offset) -> {
@@ -337,7 +340,7 @@ final class SimulatedSource<T> implements Source<T> {
     }
 
     private void recordReadOffset(int partition, int nextOffset) {
-      if (jobSequence == copy.jobSequence) {
+      if (jobSequence == copy.jobSequence && attempt > 0) {
         copy.getReadOffsets(attempt)[partition] = nextOffset;
       }
     }

@@ -1,5 +1,6 @@
 package io.weir.coordinator.region;
 
+import io.weir.coordinator.placement.RegionPlacer;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
 import io.weir.coordinator.commit.CommitLog;
@@ -156,7 +157,10 @@ final class Preparer {
   }
 
   private List<NodeAddress> listReceivers(RegionChange target, Placement placement) {
-    if (!target.plan().hasSameTasks(running.plan())) {
+    // The workers of a small region compile a new JAR's code beforehand.
+    if (!target.plan().hasSameTasks(running.plan())
+        || (RegionPlacer.isSmall(running)
+            && !target.spec().jarObject().equals(running.job().jarObject()))) {
       return placement.workers();
     }
     Placement current = running.placement();

@@ -58,10 +58,7 @@ final class CreditAccount {
   }
 
   private void sendGrant() {
-    byte[] frame =
-        Frames.createFrame(context.id(), Frames.GRANT, Frames.BODY + Long.BYTES + Integer.BYTES);
-    Bytes.putLong(frame, Frames.BODY, grantedLimit);
-    Bytes.putInt(frame, Frames.BODY + Long.BYTES, grantedWindowBytes);
+    byte[] frame = Frames.createGrant(context.id(), grantedLimit, grantedWindowBytes);
     deferral.markFrame(frame, senderHasSpareCredit && deferral.coversBatches());
     // On shared memory, this pair of calls wakes the peer without this worker's network thread.
     context.link().bufferMessage(frame);

@@ -111,6 +111,13 @@ public final class Frames {
     return Bytes.getInt(frame, TARGET_TASK);
   }
 
+  public static byte[] createGrant(ChannelId channel, long creditLimit, int windowBytes) {
+    byte[] frame = createFrame(channel, GRANT, BODY + Long.BYTES + Integer.BYTES);
+    Bytes.putLong(frame, BODY, creditLimit);
+    Bytes.putInt(frame, BODY + Long.BYTES, windowBytes);
+    return frame;
+  }
+
   static void writeHeader(ChannelId channel, byte type, byte[] frame) {
     frame[0] = Network.JOB_PROTOCOL;
     frame[TYPE] = type;

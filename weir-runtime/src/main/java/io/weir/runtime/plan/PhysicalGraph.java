@@ -44,6 +44,9 @@ public final class PhysicalGraph {
       Input input,
       StreamProperties properties) {}
 
+  /** Consumes a side output in a region that lacks its consumer. */
+  public static final Operation DISCARD = new Operation.Filter<>(_ -> false);
+
   private final LogicalGraph logical;
   private final Supplier<List<PhysicalGraph>> regionGraphs;
   private final List<Vertex> vertices = new ArrayList<>();

@@ -100,7 +100,7 @@ final class RegionSplitter {
             new Node(
                 nodes.size(),
                 producer.name() + "/discard",
-                new Operation.Filter<>(_ -> false),
+                PhysicalGraph.DISCARD,
                 List.of(copyInput(input, 0, copies)),
                 null));
       }

@@ -371,11 +371,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
 
   /** Returns the local task that has queued {@code frame}, or null if it was forwarded. */
   private @Nullable TaskActor queueOrForward(byte[] frame, boolean bundled) {
-    JobPlan.Edge edge = deployment.plan().edges().get(Frames.getEdgeIndex(frame));
-    var id =
-        Frames.getType(frame) == Frames.GRANT
-            ? new TaskId(edge.sourceVertex(), Frames.getSourceTask(frame))
-            : new TaskId(edge.targetVertex(), Frames.getTargetTask(frame));
+    TaskId id = TaskId.findReceiver(deployment.plan(), frame);
     int receiverIndex = deployment.placement().getWorkerIndex(id.vertexIndex(), id.taskIndex());
     if (receiverIndex != localIndex) {
       relay.forwardFrame(receiverIndex, frame, bundled);

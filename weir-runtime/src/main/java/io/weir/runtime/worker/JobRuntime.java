@@ -128,7 +128,7 @@ final class JobRuntime {
         services.withResources(scheduler, services.buffers()),
         mailbox,
         prepared.getStorage(),
-        prepared.getLoaders(),
+        prepared.takeLoaders(),
         deployment,
         workerIndex);
   }
@@ -178,7 +178,7 @@ final class JobRuntime {
 
   private void discardPreparation() {
     if (preparation != null) {
-      preparation.getLoaders().closeLoaders();
+      preparation.takeLoaders().closeLoaders();
       preparation = null;
     }
   }

@@ -1,5 +1,9 @@
 package io.weir.runtime.worker;
 
+import java.util.concurrent.TimeUnit;
+import io.weir.api.io.Backoff;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.protocol.job.Deployment;
@@ -21,22 +25,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this worker has loaded for a region's next attempt: the job's code, and the keyed stores of
- * the tasks that it would get. It only reads from the store and runs no task, so it fences,
+ * the tasks that it would get. It only reads, from the store and in a {@link DryRun}, so it fences,
  * publishes and acknowledges nothing. The attempt restores its own base, whatever was loaded here.
  */
 final class Preparation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Preparation.class);
+
   /** Leaves the other cores to the running tasks. */
   private static final int MAX_CONCURRENT_LOADS = 2;
+
+  /** After this many records, the compiler has optimized the code of each record's path. */
+  private static final long COMPILED_RECORD_COUNT = 1_000_000;
+
+  private static final Backoff DRY_RUN_DELAY = new Backoff(4000, 600_000);
 
   private final WorkerServices services;
   private final JobStorage storage;
   private final StoreLoaders loaders;
   private final Executor loadExecutor;
+  private final @Nullable JobSpec runningJob;
   private volatile @Nullable JobSpec loadedJob;
+  private @Nullable DryRun dryRun;
+  private int dryRunCount;
 
-  /** {@code loadedJob} is the one that this worker runs, or null. */
-  Preparation(WorkerServices services, JobStorage storage, @Nullable JobSpec loadedJob) {
-    this.loadedJob = loadedJob;
+  /** {@link Long#MAX_VALUE} while a dry run is in progress, or none is needed. */
+  private long nextDryRunMillis = Long.MAX_VALUE;
+
+  private boolean closed;
+
+  /** {@code runningJob} is that of the region's attempt on this worker, or null. */
+  Preparation(WorkerServices services, JobStorage storage, @Nullable JobSpec runningJob) {
+    this.runningJob = runningJob;
+    loadedJob = runningJob;
     this.services = services;
     this.storage = storage;
     loaders = new StoreLoaders(storage, services.scheduler());
@@ -47,7 +67,10 @@ final class Preparation {
     return storage;
   }
 
-  StoreLoaders getLoaders() {
+  /** Ends the preparation. The caller must use or close the result. */
+  synchronized StoreLoaders takeLoaders() {
+    closed = true;
+    stopDryRun();
     return loaders;
   }
 
@@ -62,10 +85,10 @@ final class Preparation {
             () -> {
               CompletableFuture<?> stores = startLoads(base, loadersByTask);
               loadCode(scoped, next);
-              return stores;
+              return CompletableFuture.allOf(stores, startDryRunIfDue(scoped, next, base));
             },
             scoped.scheduler()::executeBlocking)
-        .thenCompose(stores -> stores);
+        .thenCompose(pending -> pending);
   }
 
   /** Omits the tasks that would roll back in place. */
@@ -106,9 +129,56 @@ final class Preparation {
   }
 
   private void loadCode(WorkerServices scoped, Deployment next) {
-    if (!next.job().equals(loadedJob)) {
-      loadedJob = next.job();
-      WarmUp.loadJob(scoped, next);
+    if (next.job().equals(loadedJob)) {
+      return;
     }
+    loadedJob = next.job();
+    stopDryRun();
+    WarmUp.loadJob(scoped, next);
+    try {
+      boolean compiled = runningJob != null && runningJob.jarObject().equals(next.job().jarObject());
+      boolean needed = !compiled && DryRun.isAllowed(scoped.buildGraph(next.job()), next);
+      synchronized (this) {
+        dryRunCount = 0;
+        nextDryRunMillis = needed ? getMillis() : Long.MAX_VALUE;
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Only an upgrade waits for the dry run: a standby is of use without it. */
+  private synchronized CompletableFuture<?> startDryRunIfDue(
+      WorkerServices scoped, Deployment next, BaseCheckpoint base) {
+    if (closed
+        || getMillis() < nextDryRunMillis
+        || !base.hasSamePlan()
+        || services.stateBackend().getMemory().isUnderPressure()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    nextDryRunMillis = Long.MAX_VALUE;
+    var started = new DryRun(scoped, storage, next, base);
+    dryRun = started;
+    CompletableFuture<?> end = started.startTasks().thenAccept(this::handleDryRunEnd);
+    return runningJob == null ? CompletableFuture.completedFuture(null) : end;
+  }
+
+  private synchronized void stopDryRun() {
+    if (dryRun != null) {
+      dryRun.stopTasks();
+    }
+  }
+
+  /** With little input, as at the start of a job, another one follows later. */
+  private synchronized void handleDryRunEnd(long recordCount) {
+    LOGGER.debug("a dry run has read recordCount={}", recordCount);
+    dryRun = null;
+    if (recordCount < COMPILED_RECORD_COUNT) {
+      nextDryRunMillis = getMillis() + DRY_RUN_DELAY.computeDelayMillis(dryRunCount++);
+    }
+  }
+
+  private long getMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(services.scheduler().getNanoTime());
   }
 }

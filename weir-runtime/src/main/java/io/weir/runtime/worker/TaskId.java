@@ -1,5 +1,7 @@
 package io.weir.runtime.worker;
 
+import io.weir.runtime.channel.Frames;
+import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
 import io.weir.state.TaskSnapshot;
 import java.util.ArrayList;
@@ -9,6 +11,14 @@ import java.util.List;
 record TaskId(int vertexIndex, int taskIndex) {
   static TaskId of(TaskSnapshot snapshot) {
     return new TaskId(snapshot.vertexIndex(), snapshot.taskIndex());
+  }
+
+  /** Returns the task that a channel's {@code frame} goes to. */
+  static TaskId findReceiver(JobPlan plan, byte[] frame) {
+    JobPlan.Edge edge = plan.edges().get(Frames.getEdgeIndex(frame));
+    return Frames.getType(frame) == Frames.GRANT
+        ? new TaskId(edge.sourceVertex(), Frames.getSourceTask(frame))
+        : new TaskId(edge.targetVertex(), Frames.getTargetTask(frame));
   }
 
   static List<TaskId> listOnWorker(Placement placement, int workerIndex) {

@@ -36,49 +36,6 @@ final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final long TASK_MEMORY_BYTES = 64 * 1024;
 
-  /** Discards what a task sends. */
-  private record DetachedHost(NodeAddress address) implements TaskHost, Link {
-    @Override
-    public Link getLink(ChannelId channel) {
-      return this;
-    }
-
-    @Override
-    public @Nullable EdgeLog getEdgeLog(int edgeIndex) {
-      return null;
-    }
-
-    @Override
-    public void acceptSnapshot(
-        long checkpointId, TaskSnapshot snapshot, CheckpointSummary summary) {
-      snapshot.releaseBlobs();
-    }
-
-    @Override
-    public void requestCheckpoint(long snapshotId) {}
-
-    @Override
-    public void reportCaughtUp(long snapshotId) {}
-
-    @Override
-    public void reportFailure(JobError error) {
-      LOGGER.warn("the warm-up of operator={} failed", error.operator());
-    }
-
-    @Override
-    public NodeAddress getPeer() {
-      return address;
-    }
-
-    @Override
-    public String getTransportName() {
-      return "none";
-    }
-
-    @Override
-    public void sendMessage(byte[] message) {}
-  }
-
   /** Queues a task's slices, and discards its timers and its blocking calls, such as a sink's. */
   private record DetachedScheduler(Queue<Runnable> actions) implements Scheduler {
     @Override
@@ -149,7 +106,7 @@ final class WarmUp {
     var context =
         new TaskSlot.Context(
             services.withResources(scheduler, new BufferBudget(TASK_MEMORY_BYTES)),
-            new DetachedHost(services.network().getLocalAddress()),
+            new DetachedHost(job, services.network().getLocalAddress(), _ -> {}),
             deployment,
             storage,
             new BaseCheckpoint(deployment, storage),

@@ -1,5 +1,6 @@
 package io.weir.connector.kafka.sink;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.connector.kafka.client.BrokerClient;
@@ -136,30 +137,57 @@ final class TransactionMarkers {
     }
   }
 
+  /** Has a later poll pass true to {@code handler} if {@link #repairMarkers} has nothing to do. */
+  void startRepairCheck(BrokerClient.ResponseHandler<Boolean> handler) {
+    startObservation(
+        observation ->
+            handler.handleResponse(
+                observation.isPresent() && observation.get().unmarked().isEmpty()));
+  }
+
   /** Returns null while the coordinator is writing markers. */
   private @Nullable Observation observeTransactions() throws IOException {
-    DescribeTransactionsResponse response =
-        client.sendRequest(
-            coordinator,
-            new DescribeTransactionsRequest.Builder(
-                new DescribeTransactionsRequestData()
-                    .setTransactionalIds(List.of(transactionalId))));
-    var transaction = response.data().transactionStates().getFirst();
+    var results = new ArrayList<Optional<Observation>>(1);
+    startObservation(results::add);
+    while (results.isEmpty()) {
+      client.pollResponses(1000);
+    }
+    return results.getFirst().orElse(null);
+  }
+
+  private void startObservation(BrokerClient.ResponseHandler<Optional<Observation>> handler) {
+    client.<DescribeTransactionsResponse>startRequest(
+        coordinator,
+        new DescribeTransactionsRequest.Builder(
+            new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId))),
+        response -> continueObservation(response.data().transactionStates().getFirst(), handler));
+  }
+
+  private void continueObservation(
+      DescribeTransactionsResponseData.TransactionState transaction,
+      BrokerClient.ResponseHandler<Optional<Observation>> handler)
+      throws IOException {
     if (transaction.errorCode() == Errors.TRANSACTIONAL_ID_NOT_FOUND.code()) {
-      return new Observation(transaction, Map.of());
+      handler.handleResponse(Optional.of(new Observation(transaction, Map.of())));
+      return;
     }
     BrokerClient.checkError(
         transaction.errorCode(), "describe transactional.id=" + transactionalId);
     if (transaction.transactionState().startsWith("Prepare")) {
-      return null;
+      handler.handleResponse(Optional.empty());
+      return;
     }
-    Map<TopicPartition, ProducerState> unmarked = fetchOpenTransactions(transaction.producerId());
-    for (var topic : transaction.topics()) {
-      topic
-          .partitions()
-          .forEach(index -> unmarked.remove(new TopicPartition(topic.topic(), index)));
-    }
-    return new Observation(transaction, unmarked);
+    startCheck(
+        transaction.producerId(),
+        leaders.keySet(),
+        unmarked -> {
+          for (var topic : transaction.topics()) {
+            topic
+                .partitions()
+                .forEach(index -> unmarked.remove(new TopicPartition(topic.topic(), index)));
+          }
+          handler.handleResponse(Optional.of(new Observation(transaction, unmarked)));
+        });
   }
 
   Map<TopicPartition, ProducerState> fetchOpenTransactions(long producerId) throws IOException {

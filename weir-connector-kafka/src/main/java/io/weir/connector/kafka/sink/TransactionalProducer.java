@@ -45,6 +45,8 @@ final class TransactionalProducer {
 
   private enum State {
     UNINITIALIZED,
+    /** The last producer of the id may have left a transaction without its markers. */
+    NEEDS_REPAIR,
     INITIALIZING,
     /** The transaction has {@link #partitions}, and has not begun if there are none. */
     OPEN,
@@ -134,23 +136,39 @@ final class TransactionalProducer {
 
   /** Returns true once every earlier producer of the id is fenced, and its transaction ended. */
   boolean tryInitialize(int timeoutMillis) throws IOException {
-    if (state == State.UNINITIALIZED
+    if (state == State.UNINITIALIZED && isRetryDue()) {
+      // The checks of a shard's producers overlap, since its output waits for all of them.
+      state = State.INITIALIZING;
+      markers.startRepairCheck(
+          complete -> {
+            if (complete) {
+              startInitialization(timeoutMillis);
+            } else {
+              state = State.NEEDS_REPAIR;
+              client.limitNextPoll(0);
+            }
+          });
+    } else if (state == State.NEEDS_REPAIR
         && isRetryDue()
         && (markers.repairMarkers() || recordAttempt(false))) {
-      state = State.INITIALIZING;
-      client.<InitProducerIdResponse>startRequest(
-          coordinator,
-          new InitProducerIdRequest.Builder(
-              new InitProducerIdRequestData()
-                  .setTransactionalId(transactionalId)
-                  .setTransactionTimeoutMs(timeoutMillis)),
-          response -> {
-            state = isAccepted(response) ? State.OPEN : State.UNINITIALIZED;
-            producerId = response.data().producerId();
-            producerEpoch = response.data().producerEpoch();
-          });
+      startInitialization(timeoutMillis);
     }
     return state == State.OPEN;
+  }
+
+  private void startInitialization(int timeoutMillis) {
+    state = State.INITIALIZING;
+    client.<InitProducerIdResponse>startRequest(
+        coordinator,
+        new InitProducerIdRequest.Builder(
+            new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(timeoutMillis)),
+        response -> {
+          state = isAccepted(response) ? State.OPEN : State.UNINITIALIZED;
+          producerId = response.data().producerId();
+          producerEpoch = response.data().producerEpoch();
+        });
   }
 
   /** Returns true once the markers of the last ended transaction are in all its partitions. */

@@ -1,10 +1,8 @@
 package io.weir.coordinator.region;
 
-import io.weir.coordinator.placement.RegionPlacer;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.weir.coordinator.commit.CommitLog;
 import io.weir.coordinator.period.LeadershipPeriod;
+import io.weir.coordinator.placement.RegionPlacer;
 import io.weir.coordinator.planning.JobPlanning;
 import io.weir.coordinator.planning.RegionChange;
 import io.weir.coordinator.state.JobStore;
@@ -20,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has workers load the code and the state of an attempt's successor while the attempt still runs.
@@ -67,8 +67,8 @@ final class Preparer {
   }
 
   /**
-   * Runs rounds until one is short. The result completes in the mailbox, also if the rounds fail or
-   * take too long: the tasks then load after the switch.
+   * Runs rounds until one after the first, which loads the code, is short. The result completes in
+   * the mailbox, also if the rounds fail or take too long: the tasks then load after the switch.
    */
   CompletableFuture<?> prepareMove(RegionChange target, Placement placement) {
     var result = new CompletableFuture<Void>();
@@ -124,8 +124,10 @@ final class Preparer {
         results -> {
           if (remainingCount == 1
               || result.isDone()
-              || results.values().stream()
-                  .allMatch(each -> each.succeeded && each.durationMillis < SHORT_ROUND_MILLIS)) {
+              || (remainingCount < MAX_ROUND_COUNT
+                  && results.values().stream()
+                      .allMatch(
+                          each -> each.succeeded && each.durationMillis < SHORT_ROUND_MILLIS))) {
             LOGGER.info(
                 "job={} has prepared its next attempt: roundCount={} lastRoundMillis={} failedWorkerCount={}",
                 running.job().region().qualifyName(running.job().name()),

@@ -1,7 +1,5 @@
 package io.weir.runtime.channel;
 
-import io.weir.api.io.Bytes;
-
 /**
  * The receiver's credit accounting for one channel.
  *

@@ -1,12 +1,12 @@
 package io.weir.runtime.worker;
 
-import io.weir.runtime.channel.BundlingLink;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.NodeAddress;
+import io.weir.runtime.channel.BundlingLink;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.plan.PhysicalGraph;
@@ -124,7 +124,8 @@ final class DryRun {
       int vertexIndex = vertex;
       boolean sendsVersions =
           plan.edges().stream()
-              .anyMatch(edge -> edge.sourceVertex() == vertexIndex && isSource(edge.targetVertex()));
+              .anyMatch(
+                  edge -> edge.sourceVertex() == vertexIndex && isSource(edge.targetVertex()));
       for (int task = 0; task < plan.vertices().get(vertex).parallelism(); task++) {
         if (isSource(vertex)
             && (sendsVersions

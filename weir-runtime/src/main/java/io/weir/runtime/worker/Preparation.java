@@ -1,11 +1,8 @@
 package io.weir.runtime.worker;
 
-import java.util.concurrent.TimeUnit;
-import io.weir.api.io.Backoff;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.io.Backoff;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
@@ -21,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What this worker has loaded for a region's next attempt: the job's code, and the keyed stores of
@@ -80,12 +80,16 @@ final class Preparation {
     Map<TaskId, StoreLoader> loadersByTask =
         loaders.retainLoaders(next.plan(), listLoadingTasks(next, base));
     WorkerServices scoped = services.withScope(next.job());
-    // The collector can delete the base's indexes within a second, so they are read first.
+    // The collector can delete the base's indexes within a second, so they are read first, and a
+    // dry run waits for the round after the one that loads the code.
     return CompletableFuture.supplyAsync(
             () -> {
               CompletableFuture<?> stores = startLoads(base, loadersByTask);
+              if (next.job().equals(loadedJob)) {
+                return CompletableFuture.allOf(stores, startDryRunIfDue(scoped, next, base));
+              }
               loadCode(scoped, next);
-              return CompletableFuture.allOf(stores, startDryRunIfDue(scoped, next, base));
+              return stores;
             },
             scoped.scheduler()::executeBlocking)
         .thenCompose(pending -> pending);
@@ -129,14 +133,12 @@ final class Preparation {
   }
 
   private void loadCode(WorkerServices scoped, Deployment next) {
-    if (next.job().equals(loadedJob)) {
-      return;
-    }
     loadedJob = next.job();
     stopDryRun();
     WarmUp.loadJob(scoped, next);
     try {
-      boolean compiled = runningJob != null && runningJob.jarObject().equals(next.job().jarObject());
+      boolean compiled =
+          runningJob != null && runningJob.jarObject().equals(next.job().jarObject());
       boolean needed = !compiled && DryRun.isAllowed(scoped.buildGraph(next.job()), next);
       synchronized (this) {
         dryRunCount = 0;

@@ -1,8 +1,8 @@
 package io.weir.runtime.worker;
 
-import io.weir.runtime.channel.Frames;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Placement;
+import io.weir.runtime.channel.Frames;
 import io.weir.state.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,21 +1,13 @@
 package io.weir.runtime.worker;
 
-import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.RegionRole;
-import io.weir.protocol.net.Link;
-import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.TransportScope;
-import io.weir.runtime.channel.ChannelId;
-import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.plan.Planner;
-import io.weir.runtime.task.TaskHost;
-import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -23,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

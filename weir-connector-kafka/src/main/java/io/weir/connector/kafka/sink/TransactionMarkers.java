@@ -1,6 +1,5 @@
 package io.weir.connector.kafka.sink;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.connector.kafka.client.BrokerClient;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;

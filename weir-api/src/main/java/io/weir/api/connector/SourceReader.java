@@ -96,6 +96,15 @@ public interface SourceReader<T> extends AutoCloseable {
    */
   boolean pollRecords(SourceOutput<T> output) throws IOException;
 
+  /**
+   * Returns true while a fetch is incomplete that the reader had postponed because of {@link
+   * SourceOutput#shouldDeferRecord}. A snapshot waits for its records, up to the alignment timeout,
+   * so the reader calls {@code wakeUp} at its end.
+   */
+  default boolean isFetchingReleasedRecords() {
+    return false;
+  }
+
   /** Reports that a committed checkpoint covers everything before these offsets, by partition. */
   void acknowledgeOffsets(Map<Integer, Long> nextOffsets);
 

@@ -69,8 +69,17 @@ final class DeferredBatches {
     resumePoints.put(rest.partition(), new ResumePoint(decoder.record.timestamp, retainedBytes));
   }
 
-  boolean holdsBatches(int partition) {
-    return queueByPartition.get(partition) instanceof ArrayDeque<?> queue && !queue.isEmpty();
+  /** Returns true if the partition's next fetch could only be held behind a deferred record. */
+  boolean holdsDeferredRecord(int partition, Condition condition) {
+    ArrayDeque<FetchedBatches> queue = queueByPartition.get(partition);
+    if (queue == null || queue.isEmpty()) {
+      return false;
+    }
+    FetchedBatches last = queue.getLast();
+    return (!last.batches().isEmpty()
+            && !isReady(partition, last.getFirstTimestamp(last.batches().size() - 1), condition))
+        || (resumePoints.get(partition) instanceof ResumePoint resumePoint
+            && !isReady(partition, resumePoint.timestamp, condition));
   }
 
   long countOffsets() {

@@ -37,6 +37,9 @@ public final class KafkaReader<T> implements SourceReader<T> {
   private int partitionCount;
   private boolean started;
 
+  /** True if the last poll has found no readable batch. */
+  private boolean idle;
+
   /** {@code preparer} is null if {@code decoder} needs only the value. */
   public KafkaReader(
       TopicFetcher fetcher,
@@ -116,8 +119,14 @@ public final class KafkaReader<T> implements SourceReader<T> {
     }
     FetchedBatches fetched = current;
     if (fetched == null) {
+      if (idle) {
+        // The fetch after a release overlaps the processing of the released records.
+        updateDeferrals(output);
+      }
       fetched = pollReadyBatches(output);
+      idle = fetched == null;
       if (fetched == null) {
+        updateDeferrals(output);
         return false;
       }
       current = fetched;
@@ -147,7 +156,6 @@ public final class KafkaReader<T> implements SourceReader<T> {
     if (cursor.hasDeferredRecord()) {
       setLastBatch(fetched.partition(), fetched.findBatch(cursor.getLastOffset()));
       deferred.returnBatches(fetched.dropRecordsBefore(cursor.getLastOffset() + 1), records);
-      updateDeferral(fetched.partition());
       return true;
     }
     output.advanceOffset(fetched.partition(), fetched.nextOffset());
@@ -161,6 +169,11 @@ public final class KafkaReader<T> implements SourceReader<T> {
       output.finishPartition(fetched.partition());
     }
     return true;
+  }
+
+  @Override
+  public boolean isFetchingReleasedRecords() {
+    return fetcher.isFetchingReleasedRecords();
   }
 
   @Override
@@ -229,14 +242,14 @@ public final class KafkaReader<T> implements SourceReader<T> {
         return null;
       }
       ready = deferred.admitBatches(fetched, output::shouldDeferRecord);
-      updateDeferral(fetched.partition());
     }
-    updateDeferral(ready.partition());
     return ready;
   }
 
-  private void updateDeferral(int partition) {
-    fetcher.setDeferred(requireNonNull(cursors.get(partition)), deferred.holdsBatches(partition));
+  /** Tells the fetcher which partitions need no fetch for now. */
+  private void updateDeferrals(SourceOutput<T> output) {
+    DeferredBatches.Condition condition = output::shouldDeferRecord;
+    fetcher.updateDeferrals(partition -> deferred.holdsDeferredRecord(partition, condition));
   }
 
   /** Returns true if the fetcher must skip the partition. */

@@ -17,7 +17,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
-/** The fetch position in one partition. Only the fetch thread modifies it. */
+/** The fetch position in one partition. Only the fetch thread modifies it, except for the task's flags. */
 public final class PartitionCursor {
   private static final long UNKNOWN_TIME = -1;
 
@@ -33,7 +33,7 @@ public final class PartitionCursor {
   long offset;
   volatile PartitionIdentity identity;
   Validation validation = Validation.PENDING;
-  boolean fetching;
+  volatile boolean fetching;
 
   /** True while the task wants no further records of the partition. */
   volatile boolean paused;
@@ -41,8 +41,11 @@ public final class PartitionCursor {
   /** True while the task holds fetched records of the partition that it cannot process yet. */
   volatile boolean deferred;
 
+  /** True from the end of {@link #deferred} until the response to the fetch that it has delayed. */
+  volatile boolean awaited;
+
   /** The start of the last fetch. */
-  long requestNanos = System.nanoTime();
+  volatile long requestNanos = System.nanoTime();
 
   /** The transient error of the last fetch, which is repeated at {@link #retryNanos}. */
   @Nullable String failure;
@@ -76,7 +79,7 @@ public final class PartitionCursor {
 
   private int brokerId = -1;
   private int leaderEpoch = -1;
-  private boolean finished;
+  private volatile boolean finished;
   private boolean validationRequested;
   private long lastGroupOffset = -1;
   private long time = UNKNOWN_TIME;

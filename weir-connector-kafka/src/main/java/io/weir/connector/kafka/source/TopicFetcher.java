@@ -30,6 +30,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
@@ -199,14 +200,30 @@ public final class TopicFetcher {
     }
   }
 
-  /** Takes whether the task holds deferred records of the partition of {@code cursor}. */
-  void setDeferred(PartitionCursor cursor, boolean deferred) {
-    if (cursor.deferred != deferred) {
-      cursor.deferred = deferred;
-      if (!deferred && awaitsRelease.getAndSet(false)) {
-        thread.endWait();
+  /** Takes, by partition, whether the task holds a record that it cannot process yet. */
+  void updateDeferrals(IntPredicate isDeferred) {
+    boolean released = false;
+    for (PartitionCursor cursor : cursors) {
+      boolean deferred = isDeferred.test(cursor.partition);
+      if (deferred != cursor.deferred) {
+        cursor.awaited =
+            !deferred && !cursor.isFinished() && !cursor.fetching && System.nanoTime() - cursor.requestNanos >= pacingNanos;
+        cursor.deferred = deferred;
+        released |= !deferred;
       }
     }
+    if (released && awaitsRelease.getAndSet(false)) {
+      thread.endWait();
+    }
+  }
+
+  boolean isFetchingReleasedRecords() {
+    for (PartitionCursor cursor : cursors) {
+      if (cursor.awaited && !cursor.paused && !cursor.isInBacklog()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -352,6 +369,10 @@ public final class TopicFetcher {
     return pacingNanos;
   }
 
+  private static boolean isAnyAwaited(List<PartitionCursor> selected) {
+    return selected.stream().anyMatch(cursor -> cursor.awaited);
+  }
+
   private static boolean areAllDeferred(List<PartitionCursor> due) {
     for (PartitionCursor cursor : due) {
       if (!cursor.deferred) {
@@ -416,7 +437,7 @@ public final class TopicFetcher {
     }
     fetchingTargets.add(target);
     int waitMillis = selected.size() == cursors.size() ? MAX_IDLE_WAIT_MILLIS : MAX_WAIT_MILLIS;
-    if (selected.size() < due.size()) {
+    if (selected.size() < due.size() || isAnyAwaited(selected)) {
       waitMillis = 0;
     }
     if (!readsTombstones && target.route() == Route.DATA) {
@@ -438,7 +459,9 @@ public final class TopicFetcher {
             isolateSuspect(selected);
             recordFailure(selected, exception, 0);
           } finally {
-            if (!queue.isEmpty()) {
+            boolean awaited = isAnyAwaited(selected);
+            selected.forEach(cursor -> cursor.awaited = false);
+            if (awaited || !queue.isEmpty()) {
               wakeUp.run();
             }
           }

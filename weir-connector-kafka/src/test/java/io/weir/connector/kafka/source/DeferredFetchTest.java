@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -33,6 +35,39 @@ final class DeferredFetchTest {
         reader.minDeferredTimestamp = Long.MAX_VALUE;
         broker.setRecordCount(2);
         assertThat(reader.readValues(2)).containsExactly("0", "1");
+      }
+    }
+  }
+
+  @Test
+  void reportsTheFetchAfterAReleaseUntilItsResponse() throws Exception {
+    try (var broker = new FakeBroker(1)) {
+      broker.setMetadata(0, broker);
+      broker.setRecordCount(1);
+      var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), TOPIC);
+      var responds = new CompletableFuture<Void>();
+      broker.handlers.put(
+          ApiKeys.FETCH,
+          request -> {
+            if (((FetchRequest) request).maxWait() == 0) {
+              responds.join();
+            }
+            return broker.fetchRecords((FetchRequest) request);
+          });
+      try (var reader = new TestReader(source, 0)) {
+        // A release during a periodic fetch needs no other, so the next record repeats it.
+        for (int count = 1; !reader.reader.isFetchingReleasedRecords(); count++) {
+          reader.minDeferredTimestamp = 0;
+          broker.setRecordCount(count);
+          reader.pollUntil(() -> reader.reader.getLag() > reader.reader.getReadableLag());
+          Thread.sleep(40);
+          reader.minDeferredTimestamp = Long.MAX_VALUE;
+          reader.readValues(count);
+        }
+        responds.complete(null);
+        reader.pollUntil(() -> !reader.reader.isFetchingReleasedRecords());
+        assertThat(broker.requests)
+            .anyMatch(request -> request instanceof FetchRequest fetch && fetch.maxWait() == 0);
       }
     }
   }

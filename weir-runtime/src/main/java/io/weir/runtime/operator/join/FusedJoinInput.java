@@ -28,6 +28,8 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
   private final KeyBatch keys;
   private final CurrentRecord[] records = new CurrentRecord[KeyBatch.MAX_SIZE];
   private final Object[] values = new Object[KeyBatch.MAX_SIZE];
+  private final long[] times = new long[KeyBatch.MAX_SIZE];
+  private final @Nullable Object[] versions = new Object[KeyBatch.MAX_SIZE];
   private final CurrentRecord interrupted = new CurrentRecord(0);
 
   FusedJoinInput(TemporalJoinOperator join, RecordEncoder encoder, KeyBatch keys, Targets targets) {
@@ -53,6 +55,7 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
       }
       int index = keys.getCount();
       records[index].copyFrom(current);
+      times[index] = TemporalJoinOperator.getLookupTime(current);
       values[index] = value;
       if (keys.addKey(requireNonNull(keyFunction.apply(value), "key is null"))) {
         joinRecords();
@@ -83,13 +86,10 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
   private void joinRecords() {
     int count = keys.getCount();
     interrupted.copyFrom(current);
-    VersionTable versions = join.versions;
-    versions.prefetchValues(keys);
+    join.versions.findValues(keys, times, versions);
     for (int index = 0; index < count; index++) {
       current.copyFrom(records[index]);
-      @Nullable Object version =
-          versions.findValue(keys, index, TemporalJoinOperator.getLookupTime(current));
-      function.joinRecord(values[index], version, this);
+      function.joinRecord(values[index], versions[index], this);
     }
     current.copyFrom(interrupted);
     Arrays.fill(values, 0, count, null);

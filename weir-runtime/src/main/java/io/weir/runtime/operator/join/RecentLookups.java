@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.join;
 
+import io.weir.runtime.operator.KeyBatch;
 import io.weir.runtime.operator.KeyWords;
 import io.weir.state.StateKey;
 import java.util.Arrays;
@@ -39,33 +40,29 @@ final class RecentLookups {
     words = new long[SLOT_WORDS * values.length];
   }
 
-  /** Loads the first slot of each hash and its value, in loops whose cache misses overlap. */
-  void prefetchSlots(int[] hashes, int count) {
+  /** Looks up all {@code keys}, in loops whose cache misses overlap. */
+  void findValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
+    int count = keys.getCount();
+    int[] hashes = keys.packKeys();
     int mask = values.length - 1;
     long sum = 0;
     for (int index = 0; index < count; index++) {
-      int slot = hashes[index] & mask;
-      sum += words[SLOT_WORDS * slot] + words[SLOT_WORDS * slot + UNTIL_TIME];
-      sum += values[slot] == null ? 0 : 1;
+      int start = SLOT_WORDS * (hashes[index] & mask);
+      sum += words[start] + words[start + UNTIL_TIME];
     }
     for (int index = 0; index < count; index++) {
-      sum += values[hashes[index] & mask] instanceof String ? 1 : 0;
+      int slot = findSlot(hashes[index], keys.getLowWord(index), keys.getHighWord(index));
+      results[index] = getValue(slot, times[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      sum += results[index] instanceof String ? 1 : 0;
     }
     loadedSum = sum;
   }
 
   /** Returns the value of {@code key} at {@code time}, or {@link #MISS}. */
   @Nullable Object findValue(StateKey key, long time) {
-    return findValue(KeyWords.getLowWord(key), KeyWords.getHighWord(key), time);
-  }
-
-  /** Takes the key as its {@link KeyWords}. */
-  @Nullable Object findValue(long lowWord, long highWord, long time) {
-    int slot = findSlot(lowWord, highWord);
-    int start = SLOT_WORDS * slot;
-    return time >= words[start + FROM_TIME] && time < words[start + UNTIL_TIME]
-        ? values[slot]
-        : MISS;
+    return getValue(findSlot(KeyWords.getLowWord(key), KeyWords.getHighWord(key)), time);
   }
 
   void putValue(StateKey key, long fromTime, long untilTime, @Nullable Object value) {
@@ -98,10 +95,21 @@ final class RecentLookups {
     values[slot] = null;
   }
 
-  /** Returns the key's slot, or else an empty one, whose range of times is empty too. */
+  private @Nullable Object getValue(int slot, long time) {
+    int start = SLOT_WORDS * slot;
+    return time >= words[start + FROM_TIME] && time < words[start + UNTIL_TIME]
+        ? values[slot]
+        : MISS;
+  }
+
   private int findSlot(long lowWord, long highWord) {
+    return findSlot(KeyWords.computeHash(lowWord, highWord), lowWord, highWord);
+  }
+
+  /** Returns the key's slot, or else an empty one, whose range of times is empty too. */
+  private int findSlot(int hash, long lowWord, long highWord) {
     int mask = values.length - 1;
-    for (int slot = KeyWords.computeHash(lowWord, highWord) & mask; ; slot = (slot + 1) & mask) {
+    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       long storedWord = words[SLOT_WORDS * slot + HIGH_WORD];
       if ((storedWord == ~highWord && words[SLOT_WORDS * slot] == lowWord) || storedWord == 0) {
         return slot;

@@ -59,15 +59,14 @@ final class VersionTable {
     this.cacheBudgetBytes = cacheBudgetBytes;
   }
 
-  /** Packs {@code keys}, and loads their recent lookups into the processor's cache. */
-  void prefetchValues(KeyBatch keys) {
-    lookups.prefetchSlots(keys.packKeys(), keys.getCount());
-  }
-
-  /** Looks up a key of the batch that {@link #prefetchValues} has packed. */
-  @Nullable Object findValue(KeyBatch keys, int index, long time) {
-    Object value = lookups.findValue(keys.getLowWord(index), keys.getHighWord(index), time);
-    return value != RecentLookups.MISS ? value : findInHistory(keys.getKey(index), time);
+  /** Applies {@link #findValue} to each of {@code keys}. */
+  void findValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
+    lookups.findValues(keys, times, results);
+    for (int index = 0; index < keys.getCount(); index++) {
+      if (results[index] == RecentLookups.MISS) {
+        results[index] = findValue(keys.getKey(index), times[index]);
+      }
+    }
   }
 
   /** Returns the value of the key's last version whose log time is at most {@code time}. */

@@ -169,6 +169,11 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   @Override
+  public boolean isFetchingReleasedRecords() {
+    return !isLimited() && reader.isFetchingReleasedRecords();
+  }
+
+  @Override
   public void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
     acknowledgedOffsets = nextOffsets;
     reader.acknowledgeOffsets(nextOffsets);

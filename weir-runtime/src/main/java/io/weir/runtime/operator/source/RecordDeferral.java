@@ -3,6 +3,7 @@ package io.weir.runtime.operator.source;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.record.Times;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides which records a reader leaves unread because the task's broadcast join cannot release
@@ -61,14 +62,17 @@ final class RecordDeferral {
     return deferred;
   }
 
-  void finishPoll(boolean hasMore) {
+  /** A release continues while the reader {@code isFetching} the rest of its records. */
+  void finishPoll(boolean hasMore, BooleanSupplier isFetching) {
     if (hasMore) {
       state = state == State.WAITING ? State.READING : state;
       return;
     }
-    state = deferredCount > 0 ? State.WAITING : State.READING;
+    if (state != State.RELEASING || !isFetching.getAsBoolean()) {
+      state = deferredCount > 0 ? State.WAITING : State.READING;
+    }
     long nowNanos = scheduler.getNanoTime();
-    if (state == State.WAITING && wakeUpNanos - nowNanos <= 0) {
+    if (deferredCount > 0 && wakeUpNanos - nowNanos <= 0) {
       wakeUpNanos = deadlineNanos;
       scheduler.scheduleAction(Math.max(0, deadlineNanos - nowNanos), wakeUp);
     }

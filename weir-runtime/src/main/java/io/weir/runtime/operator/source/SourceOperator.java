@@ -166,7 +166,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (eventTime.idleTimeoutMillis() > 0) {
       idleness.advanceIdlePartitions(partitions, hasMore);
     }
-    deferral.finishPoll(hasMore);
+    deferral.finishPoll(hasMore, reader::isFetchingReleasedRecords);
     updateTime();
     return hasMore || emitter.spilled.hasDecidedRecords();
   }

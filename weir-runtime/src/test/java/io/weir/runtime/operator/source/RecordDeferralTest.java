@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 final class RecordDeferralTest {
   private final List<Long> wakeUpNanos = new ArrayList<>();
   private long nowNanos = -5;
+  private boolean fetching;
   private final InvocationHandler clock = (_, _, _) -> nowNanos;
   private final InvocationHandler timer =
       (_, _, arguments) -> wakeUpNanos.add(nowNanos + (long) arguments[0]);
@@ -58,11 +59,22 @@ final class RecordDeferralTest {
     assertThat(deferral.isReleasing(103)).isFalse();
   }
 
+  @Test
+  void delaysASnapshotForTheFetchAfterARelease() {
+    pollRecord(100, false);
+    fetching = true;
+    pollRecord(101, false);
+    assertThat(deferral.isReleasing(101)).isTrue();
+    fetching = false;
+    pollRecord(101, false);
+    assertThat(deferral.isReleasing(101)).isFalse();
+  }
+
   /** Returns true if a poll defers a record at time 500. */
   private boolean pollRecord(long joinTime, boolean hasMore) {
     deferral.startPoll(joinTime);
     boolean deferred = deferral.shouldDefer(500);
-    deferral.finishPoll(hasMore);
+    deferral.finishPoll(hasMore, () -> fetching);
     return deferred;
   }
 }

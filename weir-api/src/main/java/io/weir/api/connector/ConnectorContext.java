@@ -11,6 +11,7 @@ package io.weir.api.connector;
  * @param memoryBytes the buffer memory that this reader or writer may hold
  * @param declaredRegion the name of the operator's region, or "" in the main one. A server's quota
  *     for the main region should not throttle another.
+ * @param replicaZone the zone whose replica of the log a reader should prefer, or "" for none
  */
 public record ConnectorContext(
     String jobName,
@@ -19,7 +20,14 @@ public record ConnectorContext(
     int attempt,
     String operatorId,
     long memoryBytes,
-    String declaredRegion) {
+    String declaredRegion,
+    String replicaZone) {
+  /** Creates a context without a {@code replicaZone}. */
+  public ConnectorContext(
+      String jobName, String jobId, long jobSequence, int attempt, String operatorId, long memoryBytes, String declaredRegion) {
+    this(jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, declaredRegion, "");
+  }
+
   /** Creates the context of an operator in the main region. */
   public ConnectorContext(
       String jobName,
@@ -29,5 +37,9 @@ public record ConnectorContext(
       String operatorId,
       long memoryBytes) {
     this(jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, "");
+  }
+
+  public ConnectorContext withReplicaZone(String zone) {
+    return new ConnectorContext(jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, declaredRegion, zone);
   }
 }

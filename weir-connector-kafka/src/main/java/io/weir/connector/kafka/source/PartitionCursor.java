@@ -105,6 +105,10 @@ public final class PartitionCursor {
     return new FetchTarget(broker, isolated ? Route.ISOLATED : Route.DATA);
   }
 
+  boolean readsFollower() {
+    return preferredReplica != null;
+  }
+
   /** Replicas compact separately, so another one may have batches that the index lacks. */
   void setReplica(Node broker, int epoch) {
     if (epoch != leaderEpoch || broker.id() != brokerId) {

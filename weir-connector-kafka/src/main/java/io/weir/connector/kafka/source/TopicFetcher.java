@@ -79,6 +79,7 @@ public final class TopicFetcher {
   private final OffsetCommitter committer;
   private final PositionValidator validator;
   private final TombstoneRetention retention;
+  private final RackPreference rack;
 
   /** The size of one fetch from all brokers. The task reads one while the next arrives. */
   private final int fetchBytes;
@@ -122,6 +123,8 @@ public final class TopicFetcher {
         new OffsetCommitter(topic, group, context, this::admitCommit, this::getReadOffsets);
     this.validator = new PositionValidator(topic, group);
     this.retention = new TombstoneRetention(topic, group);
+    // The end offsets that bound a tombstone's age must be the leader's.
+    this.rack = new RackPreference(readsTombstones ? "" : context.replicaZone());
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
     this.maxDeferredBytes = context.memoryBytes();
     this.maxQueuedBytes = fetchBytes / 4 * 3L;
@@ -317,6 +320,9 @@ public final class TopicFetcher {
 
   /** The other partitions continue, on their own connections or in later fetches. */
   private void recordFailure(List<PartitionCursor> failed, IOException cause, long blockedNanos) {
+    if (failed.stream().anyMatch(PartitionCursor::readsFollower)) {
+      rack.suspendRack();
+    }
     failed.forEach(cursor -> cursor.recordFailure(cause, blockedNanos));
     thread.reportFailure(cause);
     needsMetadata = true;
@@ -449,6 +455,7 @@ public final class TopicFetcher {
         target.route(),
         FetchRequest.Builder.forConsumer(FETCH_VERSION, waitMillis, 1, partitions)
             .isolationLevel(isolation)
+            .rackId(rack.getRack())
             .setMaxBytes(maxBytes),
         outcome -> {
           fetchingTargets.remove(target);

@@ -5,6 +5,7 @@ import static io.weir.connector.kafka.TestKafka.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
@@ -59,6 +60,26 @@ final class PreferredReplicaTest {
     follower.close();
     leader.setRecordCount(4);
     assertThat(reader.readValues(4)).containsExactly("0", "1", "2", "3");
+  }
+
+  @Test
+  void sendsItsZoneAsTheRackUntilTheFollowerFails() throws Exception {
+    leader.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          redirects = ((FetchRequest) request).rackId().equals("east");
+          return fetchFromLeader((FetchRequest) request);
+        });
+    var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), leader), TOPIC);
+    var context = new ConnectorContext("job", "id", 1, 1, "source", 1 << 20).withReplicaZone("east");
+    try (var zoned = new TestReader(source, context, 0)) {
+      assertThat(zoned.readValues(3)).containsExactly("0", "1", "2");
+      assertThat(leader.countRequests(ApiKeys.FETCH)).isEqualTo(1);
+
+      follower.close();
+      leader.setRecordCount(4);
+      assertThat(zoned.readValues(4)).containsExactly("0", "1", "2", "3");
+    }
   }
 
   @Test

@@ -10,6 +10,8 @@ import io.weir.api.connector.SourceRecord;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.Decoder;
 import io.weir.protocol.job.AttemptReport;
+import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -425,7 +427,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   private SourceReader<Object> createReader(Operation.Read<Object> read) {
     SourceReader<Object> created =
-        read.source().createReader(context.createConnectorContext(), context.wakeUp());
+        read.source().createReader(context.createConnectorContext().withReplicaZone(findReplicaZone()), context.wakeUp());
     if (!alignsPartitions) {
       created.requestFairReads();
     }
@@ -443,6 +445,17 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       // Also empties the join's batch, which no snapshot contains.
       fusedOperator.advanceTime(0, time);
     }
+  }
+
+  /** A declared region reads the leaders, since a follower gets each record later. */
+  private String findReplicaZone() {
+    Deployment deployment = context.deployment();
+    if (deployment.job().region().isDeclared()) {
+      return "";
+    }
+    Placement placement = deployment.placement();
+    int vertexIndex = deployment.plan().findVertex(context.vertex().id());
+    return placement.workers().get(placement.getWorkerIndex(vertexIndex, context.getTaskIndex())).zone();
   }
 
   private SourcePartition getPartition(int partition) {

@@ -19,6 +19,7 @@ public final class BatchFormat {
   static final int LOG_APPEND_TIME_FLAG = 0x08;
 
   private static final int CHECKSUM = 17;
+  private static final int LAST_OFFSET_DELTA = 23;
   private static final int PRODUCER_ID = 43;
   private static final int PRODUCER_EPOCH = 51;
   private static final int BASE_SEQUENCE = 53;
@@ -32,6 +33,10 @@ public final class BatchFormat {
   /** Applies to a batch of {@link BatchWriter}, before {@link #assignProducer}. */
   public static boolean hasOwnTimestamps(ByteBuffer batch) {
     return batch.getInt(BASE_SEQUENCE) == OWN_TIMESTAMPS_SEQUENCE;
+  }
+
+  static long getNextOffset(ByteBuffer batch) {
+    return batch.getLong(BASE_OFFSET) + batch.getInt(LAST_OFFSET_DELTA) + 1;
   }
 
   public static int getRecordCount(ByteBuffer batch) {

@@ -2,6 +2,7 @@ package io.weir.connector.kafka.client;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -124,12 +125,11 @@ public record FetchedBatches(
 
   /** Returns the batch of the record at {@code offset}. */
   public BatchSignature findBatch(long offset) {
-    ByteBuffer bytes =
-        batches.reversed().stream()
-            .filter(batch -> batch.getLong(BatchFormat.BASE_OFFSET) <= offset)
-            .findFirst()
-            .orElseThrow();
-    return BatchSignature.ofBatch(parseBatch(bytes));
+    int index = batches.size() - 1;
+    while (batches.get(index).getLong(BatchFormat.BASE_OFFSET) > offset) {
+      index--;
+    }
+    return BatchSignature.ofBatch(parseBatch(batches.get(index)));
   }
 
   /** Returns the timestamp of the first record in the batch at {@code index}. */
@@ -157,29 +157,37 @@ public record FetchedBatches(
   /** Returns what follows the first {@code count} batches. */
   public FetchedBatches dropPrefix(int count) {
     return dropRecordsBefore(
-        count == 0 ? startOffset : parseBatch(batches.get(count - 1)).nextOffset());
+        count == 0 ? startOffset : BatchFormat.getNextOffset(batches.get(count - 1)));
   }
 
   /** Returns the records from {@code offset} on, which may lie inside a batch. */
   public FetchedBatches dropRecordsBefore(long offset) {
-    List<ByteBuffer> rest =
-        batches.stream().dropWhile(batch -> parseBatch(batch).nextOffset() <= offset).toList();
+    int start = 0;
+    while (start < batches.size() && BatchFormat.getNextOffset(batches.get(start)) <= offset) {
+      start++;
+    }
+    List<ByteBuffer> rest = new ArrayList<>(batches.subList(start, batches.size()));
     return new FetchedBatches(
         partition, offset, nextOffset, finished, sumBytes(rest), rest, lastBatch);
   }
 
   /** Returns a copy that stays valid when the response's buffer is reused. */
   public FetchedBatches copyBytes() {
-    List<ByteBuffer> copies =
-        batches.stream()
-            .map(batch -> ByteBuffer.allocate(batch.limit()).put(0, batch, 0, batch.limit()))
-            .toList();
+    var copies = new ArrayList<ByteBuffer>(batches.size());
+    for (ByteBuffer batch : batches) {
+      int start = batch.arrayOffset();
+      copies.add(ByteBuffer.wrap(Arrays.copyOfRange(batch.array(), start, start + batch.limit())));
+    }
     return new FetchedBatches(
         partition, startOffset, nextOffset, finished, sizeBytes, copies, lastBatch);
   }
 
   private static int sumBytes(List<ByteBuffer> buffers) {
-    return buffers.stream().mapToInt(ByteBuffer::limit).sum();
+    int byteCount = 0;
+    for (ByteBuffer buffer : buffers) {
+      byteCount += buffer.limit();
+    }
+    return byteCount;
   }
 
   private static DefaultRecordBatch parseBatch(ByteBuffer bytes) {

@@ -10,7 +10,7 @@ import net.jpountz.lz4.LZ4Factory;
  */
 final class Lz4Frames {
   private static final int MAX_BLOCK_BYTES = 64 * 1024;
-  private static final int UNCOMPRESSED_FLAG = 1 << 31;
+  static final int UNCOMPRESSED_FLAG = 1 << 31;
 
   /** The magic number, version 1 with independent blocks of 64 KiB, and the header's checksum. */
   private static final byte[] HEADER = {0x04, 0x22, 0x4D, 0x18, 0x60, 0x40, (byte) 0x82};

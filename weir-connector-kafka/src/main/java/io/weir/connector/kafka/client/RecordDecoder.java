@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordDecoder {
   private static final int MAX_RECORD_BYTES = 16 * 1024 * 1024;
-  private static final int BUFFER_BYTES = 64 * 1024;
+
+  /** Holds the start of a record and a usual LZ4 block. */
+  private static final int BUFFER_BYTES = 72 * 1024;
+
   private static final int MAX_LENGTH_BYTES = 5;
 
   /** A record's length, attributes, timestamp delta and offset delta. */
@@ -33,6 +36,7 @@ public final class RecordDecoder {
 
   public final SourceRecord record = new SourceRecord();
   private final BufferSupplier buffers = BufferSupplier.create();
+  private final Lz4FrameInput lz4Input = new Lz4FrameInput();
   private byte[] decompressed = new byte[0];
   private @Nullable InputStream decompressor;
   private final ArrayDeque<ByteBuffer> batches = new ArrayDeque<>();
@@ -252,7 +256,9 @@ public final class RecordDecoder {
       }
       limit -= position;
       System.arraycopy(record.array, position, decompressed, 0, limit);
-      limit += decompressor.readNBytes(decompressed, limit, decompressed.length - limit);
+      for (int count = 0; count >= 0 && limit < byteCount; limit += Math.max(0, count)) {
+        count = decompressor.read(decompressed, limit, decompressed.length - limit);
+      }
       record.array = decompressed;
       position = 0;
     }
@@ -261,7 +267,7 @@ public final class RecordDecoder {
     }
   }
 
-  private void openBatch(ByteBuffer batch) {
+  private void openBatch(ByteBuffer batch) throws IOException {
     short attributes = batch.getShort(BatchFormat.ATTRIBUTES);
     record.logAppendTime = (attributes & BatchFormat.LOG_APPEND_TIME_FLAG) != 0;
     baseOffset = batch.getLong(BatchFormat.BASE_OFFSET);
@@ -276,14 +282,20 @@ public final class RecordDecoder {
     position = batch.arrayOffset() + BatchFormat.RECORDS;
     limit = batch.arrayOffset() + batch.limit();
     CompressionType compression = CompressionType.forId(attributes & BatchFormat.COMPRESSION_MASK);
-    if (compression != CompressionType.NONE && remainingCount > 0) {
+    if (compression == CompressionType.NONE || remainingCount == 0) {
+      return;
+    }
+    if (compression == CompressionType.LZ4) {
+      lz4Input.openFrame(record.array, position, limit);
+      decompressor = lz4Input;
+    } else {
       ByteBuffer compressed = batch.slice(BatchFormat.RECORDS, limit - position);
       decompressor =
           Compression.of(compression)
               .build()
               .wrapForInput(compressed, RecordBatch.MAGIC_VALUE_V2, buffers);
-      limit = position;
     }
+    limit = position;
   }
 
   /** Returns false if the batch at {@link #baseOffset} is not suspended. */

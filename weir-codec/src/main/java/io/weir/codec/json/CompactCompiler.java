@@ -1,5 +1,6 @@
 package io.weir.codec.json;
 
+import io.weir.api.io.Bytes;
 import io.weir.codec.MethodGenerator;
 import io.weir.codec.MethodGenerator.Operand;
 import io.weir.codec.MethodGenerator.Variable;
@@ -11,6 +12,11 @@ import java.util.List;
 
 /** Generates a {@link CompactDecoder} as a sequence of calls of {@link CompactSteps}. */
 final class CompactCompiler {
+  static final int ANY_WIDTH = -1;
+
+  /** Also exceeds the sign and the digits that an integer of any width can pass. */
+  static final int MAX_WIDTH = 40;
+
   /** Keeps the method below the size that the JIT compiler accepts. */
   private static final int MAX_FIELD_COUNT = 40;
 
@@ -28,23 +34,41 @@ final class CompactCompiler {
     errors = method.declareVariable(long.class, method.createConstant(0));
   }
 
-  /** Returns a decoder of compact documents with exactly the fields {@code order}. */
-  static CompactDecoder compileOrder(RecordDecoder general, List<Integer> order) {
-    if (order.isEmpty()
-        || order.size() > MAX_FIELD_COUNT
-        || !order.stream()
+  static boolean canCompile(RecordDecoder general, List<Integer> order) {
+    return !order.isEmpty()
+        && order.size() <= MAX_FIELD_COUNT
+        && order.stream()
             .map(general.getFields()::get)
-            .allMatch(field -> field.isPrimitiveInteger() || field.type() == String.class)) {
-      return (_, _, _) -> null;
-    }
+            .allMatch(field -> field.isPrimitiveInteger() || field.type() == String.class);
+  }
+
+  /** Returns the bytes after a document's end that a decoder of {@code order} may load. */
+  static int computePadding(RecordDecoder general, List<Integer> order) {
+    return order.stream()
+            .mapToInt(index -> countFramingBytes(general.getFields().get(index)) + MAX_WIDTH)
+            .sum()
+        + 2 * Long.BYTES;
+  }
+
+  /** Counts the bytes of a field from its separator on, without its characters, sign or digits. */
+  static int countFramingBytes(FieldDecoder field) {
+    return JsonWriters.quoteText(field.name()).getBytes(StandardCharsets.UTF_8).length
+        + (field.type() == String.class ? ",:\"\"" : ",:").length();
+  }
+
+  /**
+   * Returns a decoder of compact documents with exactly the fields {@code order}. {@code widths} has
+   * the number of characters or digits of each, or {@link #ANY_WIDTH}.
+   */
+  static CompactDecoder compileOrder(RecordDecoder general, List<Integer> order, List<Integer> widths) {
     return MethodGenerator.implementInterface(
         MethodHandles.lookup(),
         CompactDecoder.class,
         "decodeDocument",
-        method -> new CompactCompiler(method).emitBody(general, order));
+        method -> new CompactCompiler(method).emitBody(general, order, widths));
   }
 
-  private void emitBody(RecordDecoder general, List<Integer> order) {
+  private void emitBody(RecordDecoder general, List<Integer> order, List<Integer> widths) {
     var values = new HashMap<Integer, Operand>();
     String closingQuote = "";
     for (int index : order) {
@@ -60,7 +84,8 @@ final class CompactCompiler {
         // Most documents of another form differ here.
         method.emitGuard(callStep("isValid", errors));
       }
-      values.put(index, field.type() == String.class ? emitString(field) : emitInteger(field));
+      int width = widths.get(values.size());
+      values.put(index, field.type() == String.class ? emitString(field, width) : emitInteger(field, width));
       closingQuote = quote;
     }
     emitLiteral(closingQuote + "}");
@@ -81,16 +106,32 @@ final class CompactCompiler {
     for (int start = 0; start < bytes.length; start += Long.BYTES) {
       int length = Math.min(Long.BYTES, bytes.length - start);
       Operand expected = method.createConstant(Words.loadWord(bytes, start));
-      Operand mask = method.createConstant(-1L >>> (Long.SIZE - Byte.SIZE * length));
-      errors.assignValue(callStep("checkWord", errors, array, position, expected, mask));
+      errors.assignValue(callStep("checkWord", errors, array, position, expected, createMask(length)));
       position.addConstant(length);
     }
   }
 
+  /** Passes {@code width} bytes, each word of which {@code stepName} checks. */
+  private void emitFixedRun(String stepName, int width) {
+    for (int start = 0; start < width; start += Long.BYTES) {
+      int length = Math.min(Long.BYTES, width - start);
+      errors.assignValue(callStep(stepName, errors, array, position, createMask(length)));
+      position.addConstant(length);
+    }
+  }
+
+  private Operand createMask(int byteCount) {
+    return method.createConstant(-1L >>> (Long.SIZE - Byte.SIZE * byteCount));
+  }
+
   /** The string is created after all checks, when few other values occupy registers. */
-  private Operand emitString(FieldDecoder field) {
+  private Operand emitString(FieldDecoder field, int width) {
     Variable start = method.declareVariable(int.class, position);
+    if (width == ANY_WIDTH) {
     position.assignValue(method.createCall(Words.class, "skipPlainBytes", array, start, end));
+    } else {
+      emitFixedRun("checkPlainBytes", width);
+    }
     Variable stringEnd = method.declareVariable(int.class, position);
     errors.assignValue(
         callStep(
@@ -102,7 +143,7 @@ final class CompactCompiler {
     return callStep("createString", array, start, stringEnd);
   }
 
-  private Operand emitInteger(FieldDecoder field) {
+  private Operand emitInteger(FieldDecoder field, int width) {
     Operand bounds = method.createConstant(Bounds.class, field.bounds());
     Variable start = method.declareVariable(int.class, position);
     Variable digitsStart =
@@ -111,8 +152,13 @@ final class CompactCompiler {
             : start;
     Variable word =
         method.declareVariable(
-            long.class, method.createCall(Words.class, "loadWord", array, digitsStart));
+            long.class, method.createCall(Bytes.class, "getLong", array, digitsStart));
+    if (width == ANY_WIDTH) {
     position.assignValue(callStep("skipDigits", array, digitsStart, word));
+    } else {
+      position.assignValue(digitsStart);
+      emitFixedRun("checkDigits", width);
+    }
     Variable value =
         method.declareVariable(
             long.class,

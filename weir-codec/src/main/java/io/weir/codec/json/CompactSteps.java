@@ -1,5 +1,6 @@
 package io.weir.codec.json;
 
+import io.weir.api.io.Bytes;
 import io.weir.codec.Utf8;
 
 /**
@@ -9,14 +10,23 @@ import io.weir.codec.Utf8;
  *
  * <p>A check adds bits to {@code errors} instead of branching, because the first malformed document
  * that takes a branch discards the compiled decoder. Every step therefore accepts any bytes, and
- * any position beyond the document's end, from which the last literal cannot end exactly there.
+ * any position beyond the document's end, from which the last literal cannot end exactly there. The
+ * array must extend that far; see {@link CompactCompiler#computePadding}.
  */
 final class CompactSteps {
   private CompactSteps() {}
 
   /** Compares the bytes at {@code position} with those of {@code expected} in {@code mask}. */
   static long checkWord(long errors, byte[] array, int position, long expected, long mask) {
-    return errors | ((Words.loadWord(array, position) ^ expected) & mask);
+    return errors | ((Bytes.getLong(array, position) ^ expected) & mask);
+  }
+
+  static long checkPlainBytes(long errors, byte[] array, int position, long mask) {
+    return errors | (Words.markSpecialBytes(Bytes.getLong(array, position)) & mask);
+  }
+
+  static long checkDigits(long errors, byte[] array, int position, long mask) {
+    return errors | (Words.markNonDigits(Bytes.getLong(array, position)) & mask);
   }
 
   static long checkEnd(long errors, int position, int end) {
@@ -38,7 +48,7 @@ final class CompactSteps {
   /** Skips a minus sign without a branch. */
   static int skipSign(byte[] array, int start) {
     return start
-        + (((((int) Words.loadWord(array, start) & 0xFF) ^ '-') - 1) >>> (Integer.SIZE - 1));
+        + (((((int) Bytes.getLong(array, start) & 0xFF) ^ '-') - 1) >>> (Integer.SIZE - 1));
   }
 
   /** {@code word} has the bytes from {@code start}. */
@@ -46,7 +56,7 @@ final class CompactSteps {
     int digitCount = Words.countDigits(word);
     return digitCount < Long.BYTES
         ? start + digitCount
-        : start + Long.BYTES + Words.countDigits(Words.loadWord(array, start + Long.BYTES));
+        : start + Long.BYTES + Words.countDigits(Bytes.getLong(array, start + Long.BYTES));
   }
 
   static long parseMagnitude(byte[] array, int start, int end, long word) {
@@ -55,7 +65,7 @@ final class CompactSteps {
         ? Words.parseDigits(word, digitCount)
         : Words.appendDigits(
             Words.parseDigits(word, Long.BYTES),
-            Words.loadWord(array, start + Long.BYTES),
+            Bytes.getLong(array, start + Long.BYTES),
             digitCount - Long.BYTES);
   }
 

@@ -39,16 +39,25 @@ final class Words {
   }
 
   private static int countPlainBytes(long word) {
+    return Long.numberOfTrailingZeros(markSpecialBytes(word)) >>> 3;
+  }
+
+  /** Sets the high bit of the first byte that {@link #skipPlainBytes} ends at, and no lower bit. */
+  static long markSpecialBytes(long word) {
     // The first term maps a quote to the value just above the control characters.
     long special =
         ((word ^ (('"' ^ ' ') * ONES)) - '!' * ONES) | ((word ^ ('\\' * ONES)) - ONES) | word;
-    return Long.numberOfTrailingZeros(special & HIGH_BITS) >>> 3;
+    return special & HIGH_BITS;
   }
 
   /** Counts the bytes before the first that is not a decimal digit. */
   static int countDigits(long word) {
-    return Long.numberOfTrailingZeros(((word + (0x7F - '9') * ONES) | (word - ZEROS)) & HIGH_BITS)
-        >>> 3;
+    return Long.numberOfTrailingZeros(markNonDigits(word)) >>> 3;
+  }
+
+  /** Sets the high bit of the first byte that is not a decimal digit, and no lower bit. */
+  static long markNonDigits(long word) {
+    return ((word + (0x7F - '9') * ONES) | (word - ZEROS)) & HIGH_BITS;
   }
 
   /** Returns the value of the first {@code digitCount} bytes, which are 0 to 8 decimal digits. */

@@ -3,6 +3,7 @@ package io.weir.codec.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
@@ -13,10 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class JsonDecoderFuzzTest {
+  private static final List<Integer> ORDER = List.of(0, 1, 2, 3, 4);
+
   private final Decoder<Reading> decoder = Json.createDecoder(Reading.class, JsonNaming.SNAKE_CASE);
   private final RecordDecoder general = new RecordDecoder(Reading.class, JsonNaming.SNAKE_CASE);
   private final Decoder<Object> reference =
@@ -89,7 +93,7 @@ class JsonDecoderFuzzTest {
 
   @Test
   void acceptsACompactDocumentOnlyWithTheValueOfTheGeneralDecoder() {
-    CompactDecoder compact = CompactCompiler.compileOrder(general, List.of(0, 1, 2, 3, 4));
+    CompactDecoder compact = new WidthSpecializingDecoder(general, ORDER);
     int acceptedCount = 0;
     for (int iteration = 0; iteration < 100_000; iteration++) {
       byte[] valid =
@@ -113,6 +117,57 @@ class JsonDecoderFuzzTest {
       }
     }
     assertThat(acceptedCount).isBetween(10_000, 90_000);
+  }
+
+  @Test
+  void acceptsFixedWidthsOnlyWithTheValueOfTheGeneralDecoder() {
+    int acceptedCount = 0;
+    for (int round = 0; round < 60; round++) {
+      List<Integer> widths =
+          IntStream.of(40, 40, 16, 9, 9).mapToObj(limit -> 1 + random.nextInt(limit)).toList();
+      CompactDecoder compact =
+          CompactCompiler.compileOrder(
+              general,
+              ORDER,
+              widths.stream()
+                  .map(width -> random.nextInt(4) == 0 ? CompactCompiler.ANY_WIDTH : width)
+                  .toList());
+      for (int iteration = 0; iteration < 1_000; iteration++) {
+        byte[] valid = formatWidths(widths);
+        assertThat(decodePadded(compact, valid, valid.length))
+            .isEqualTo(decodeOrDescribe(reference, valid));
+        byte[] mutated = random.nextBoolean() ? documents.mutateDocument(valid) : valid;
+        mutated[random.nextInt(mutated.length)] = (byte) random.nextInt(256);
+        int length = mutated.length - (random.nextInt(8) == 0 ? random.nextInt(mutated.length) : 0);
+        if (decodePadded(compact, mutated, length) instanceof Object value) {
+          acceptedCount++;
+          assertThat(value)
+              .as("round=%d iteration=%d", round, iteration)
+              .isEqualTo(decodeOrDescribe(reference, Arrays.copyOf(mutated, length)));
+        }
+      }
+    }
+    assertThat(acceptedCount).isBetween(1_000, 30_000);
+  }
+
+  @Test
+  void decodesCorrectlyWhileTheUsualWidthsChange() {
+    var compact = new WidthSpecializingDecoder(general, ORDER);
+    for (List<Integer> usual : List.of(List.of(9, 6, 13, 4, 6), List.of(17, 8, 8, 1, 9))) {
+      byte[] common = formatWidths(usual);
+      byte[] rare = formatWidths(List.of(3, 3, 3, 3, 3));
+      List<Object> expected =
+          List.of(decodeOrDescribe(reference, rare), decodeOrDescribe(reference, common));
+      for (int count = 0; !compact.getUsualWidths().equals(usual); count++) {
+        assertThat(count).isLessThan(200_000);
+        assertThat(compact.decodeDocument(rare, 0, rare.length)).isEqualTo(expected.getFirst());
+        for (int repeat = 0; repeat < 50; repeat++) {
+          if (!expected.getLast().equals(compact.decodeDocument(common, 0, common.length))) {
+            fail("another value at count=%d", count);
+          }
+        }
+      }
+    }
   }
 
   @Test
@@ -152,6 +207,30 @@ class JsonDecoderFuzzTest {
           .asString()
           .contains("repeated");
     }
+  }
+
+  private @Nullable Object decodePadded(CompactDecoder compact, byte[] document, int length) {
+    int paddedLength = length + CompactCompiler.computePadding(general, ORDER);
+    byte[] padded = Arrays.copyOf(document, paddedLength);
+    Arrays.fill(padded, Math.min(document.length, paddedLength), paddedLength, (byte) '1');
+    return compact.decodeDocument(padded, 0, length);
+  }
+
+  private byte[] formatWidths(List<Integer> widths) {
+    return "{\"meter\":\"%s\",\"feeder\":\"%s\",\"ts\":%s,\"power_w\":%s,\"voltage_mv\":%s}"
+        .formatted(
+            drawDigits(widths.get(0)),
+            "F".repeat(widths.get(1)),
+            drawDigits(widths.get(2)),
+            (random.nextBoolean() ? "-" : "") + drawDigits(widths.get(3)),
+            drawDigits(widths.get(4)))
+        .getBytes(UTF_8);
+  }
+
+  private String drawDigits(int count) {
+    var digits = new StringBuilder().append(1 + random.nextInt(9));
+    random.ints(count - 1, 0, 10).forEach(digits::append);
+    return digits.toString();
   }
 
   /** Returns the decoded value, or the message of the rejection. */

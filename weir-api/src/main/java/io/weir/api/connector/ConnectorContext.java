@@ -24,7 +24,13 @@ public record ConnectorContext(
     String replicaZone) {
   /** Creates a context without a {@code replicaZone}. */
   public ConnectorContext(
-      String jobName, String jobId, long jobSequence, int attempt, String operatorId, long memoryBytes, String declaredRegion) {
+      String jobName,
+      String jobId,
+      long jobSequence,
+      int attempt,
+      String operatorId,
+      long memoryBytes,
+      String declaredRegion) {
     this(jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, declaredRegion, "");
   }
 
@@ -40,6 +46,7 @@ public record ConnectorContext(
   }
 
   public ConnectorContext withReplicaZone(String zone) {
-    return new ConnectorContext(jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, declaredRegion, zone);
+    return new ConnectorContext(
+        jobName, jobId, jobSequence, attempt, operatorId, memoryBytes, declaredRegion, zone);
   }
 }

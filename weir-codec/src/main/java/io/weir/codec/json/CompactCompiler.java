@@ -57,10 +57,11 @@ final class CompactCompiler {
   }
 
   /**
-   * Returns a decoder of compact documents with exactly the fields {@code order}. {@code widths} has
-   * the number of characters or digits of each, or {@link #ANY_WIDTH}.
+   * Returns a decoder of compact documents with exactly the fields {@code order}. {@code widths}
+   * has the number of characters or digits of each, or {@link #ANY_WIDTH}.
    */
-  static CompactDecoder compileOrder(RecordDecoder general, List<Integer> order, List<Integer> widths) {
+  static CompactDecoder compileOrder(
+      RecordDecoder general, List<Integer> order, List<Integer> widths) {
     return MethodGenerator.implementInterface(
         MethodHandles.lookup(),
         CompactDecoder.class,
@@ -85,7 +86,9 @@ final class CompactCompiler {
         method.emitGuard(callStep("isValid", errors));
       }
       int width = widths.get(values.size());
-      values.put(index, field.type() == String.class ? emitString(field, width) : emitInteger(field, width));
+      values.put(
+          index,
+          field.type() == String.class ? emitString(field, width) : emitInteger(field, width));
       closingQuote = quote;
     }
     emitLiteral(closingQuote + "}");
@@ -106,7 +109,8 @@ final class CompactCompiler {
     for (int start = 0; start < bytes.length; start += Long.BYTES) {
       int length = Math.min(Long.BYTES, bytes.length - start);
       Operand expected = method.createConstant(Words.loadWord(bytes, start));
-      errors.assignValue(callStep("checkWord", errors, array, position, expected, createMask(length)));
+      errors.assignValue(
+          callStep("checkWord", errors, array, position, expected, createMask(length)));
       position.addConstant(length);
     }
   }
@@ -128,7 +132,7 @@ final class CompactCompiler {
   private Operand emitString(FieldDecoder field, int width) {
     Variable start = method.declareVariable(int.class, position);
     if (width == ANY_WIDTH) {
-    position.assignValue(method.createCall(Words.class, "skipPlainBytes", array, start, end));
+      position.assignValue(method.createCall(Words.class, "skipPlainBytes", array, start, end));
     } else {
       emitFixedRun("checkPlainBytes", width);
     }
@@ -154,7 +158,7 @@ final class CompactCompiler {
         method.declareVariable(
             long.class, method.createCall(Bytes.class, "getLong", array, digitsStart));
     if (width == ANY_WIDTH) {
-    position.assignValue(callStep("skipDigits", array, digitsStart, word));
+      position.assignValue(callStep("skipDigits", array, digitsStart, word));
     } else {
       position.assignValue(digitsStart);
       emitFixedRun("checkDigits", width);

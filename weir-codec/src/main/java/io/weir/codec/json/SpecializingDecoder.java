@@ -92,6 +92,9 @@ final class SpecializingDecoder implements Decoder<Object> {
 
   private Specialization compileOrder(List<Integer> order) {
     return new Specialization(
-        CompactCompiler.canCompile(general, order) ? new WidthSpecializingDecoder(general, order) : (_, _, _) -> null, OrderCompiler.compileOrder(general, order));
+        CompactCompiler.canCompile(general, order)
+            ? new WidthSpecializingDecoder(general, order)
+            : (_, _, _) -> null,
+        OrderCompiler.compileOrder(general, order));
   }
 }

@@ -55,7 +55,8 @@ final class WidthSpecializingDecoder implements CompactDecoder {
   @Override
   public @Nullable Object decodeDocument(byte[] buffer, int documentStart, int documentEnd) {
     boolean isPadded = buffer.length - documentEnd >= paddingBytes;
-    byte[] array = isPadded ? buffer : Arrays.copyOfRange(buffer, documentStart, documentEnd + paddingBytes);
+    byte[] array =
+        isPadded ? buffer : Arrays.copyOfRange(buffer, documentStart, documentEnd + paddingBytes);
     int start = isPadded ? documentStart : 0;
     int end = start + documentEnd - documentStart;
     CompactDecoder first = usual;
@@ -93,8 +94,10 @@ final class WidthSpecializingDecoder implements CompactDecoder {
     if (samples.size() < SAMPLE_COUNT) {
       return;
     }
-    if (anyWidths.equals(usual) || samples.stream().filter(this::isUsual).count() < MIN_MATCH_COUNT) {
-      List<Integer> widths = IntStream.range(0, order.size()).mapToObj(this::findUsualWidth).toList();
+    if (anyWidths.equals(usual)
+        || samples.stream().filter(this::isUsual).count() < MIN_MATCH_COUNT) {
+      List<Integer> widths =
+          IntStream.range(0, order.size()).mapToObj(this::findUsualWidth).toList();
       usualWidths =
           decodersByWidths.size() < MAX_DECODER_COUNT || decodersByWidths.containsKey(widths)
               ? widths
@@ -125,7 +128,9 @@ final class WidthSpecializingDecoder implements CompactDecoder {
         samples.stream()
             .collect(Collectors.groupingBy(widths -> widths.get(position), Collectors.counting()));
     return countByWidth.entrySet().stream()
-        .filter(entry -> entry.getValue() >= MIN_EQUAL_COUNT && entry.getKey() <= CompactCompiler.MAX_WIDTH)
+        .filter(
+            entry ->
+                entry.getValue() >= MIN_EQUAL_COUNT && entry.getKey() <= CompactCompiler.MAX_WIDTH)
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(CompactCompiler.ANY_WIDTH);

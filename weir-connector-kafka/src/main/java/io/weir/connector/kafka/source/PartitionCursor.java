@@ -17,7 +17,10 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
-/** The fetch position in one partition. Only the fetch thread modifies it, except for the task's flags. */
+/**
+ * The fetch position in one partition. Only the fetch thread modifies it, except for the task's
+ * flags.
+ */
 public final class PartitionCursor {
   private static final long UNKNOWN_TIME = -1;
 

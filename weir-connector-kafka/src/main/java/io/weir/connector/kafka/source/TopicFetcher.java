@@ -210,7 +210,10 @@ public final class TopicFetcher {
       boolean deferred = isDeferred.test(cursor.partition);
       if (deferred != cursor.deferred) {
         cursor.awaited =
-            !deferred && !cursor.isFinished() && !cursor.fetching && System.nanoTime() - cursor.requestNanos >= pacingNanos;
+            !deferred
+                && !cursor.isFinished()
+                && !cursor.fetching
+                && System.nanoTime() - cursor.requestNanos >= pacingNanos;
         cursor.deferred = deferred;
         released |= !deferred;
       }

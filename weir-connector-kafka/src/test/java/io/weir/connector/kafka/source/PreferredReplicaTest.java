@@ -71,7 +71,8 @@ final class PreferredReplicaTest {
           return fetchFromLeader((FetchRequest) request);
         });
     var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), leader), TOPIC);
-    var context = new ConnectorContext("job", "id", 1, 1, "source", 1 << 20).withReplicaZone("east");
+    var context =
+        new ConnectorContext("job", "id", 1, 1, "source", 1 << 20).withReplicaZone("east");
     try (var zoned = new TestReader(source, context, 0)) {
       assertThat(zoned.readValues(3)).containsExactly("0", "1", "2");
       assertThat(leader.countRequests(ApiKeys.FETCH)).isEqualTo(1);

@@ -427,7 +427,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   private SourceReader<Object> createReader(Operation.Read<Object> read) {
     SourceReader<Object> created =
-        read.source().createReader(context.createConnectorContext().withReplicaZone(findReplicaZone()), context.wakeUp());
+        read.source()
+            .createReader(
+                context.createConnectorContext().withReplicaZone(findReplicaZone()),
+                context.wakeUp());
     if (!alignsPartitions) {
       created.requestFairReads();
     }
@@ -455,7 +458,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     }
     Placement placement = deployment.placement();
     int vertexIndex = deployment.plan().findVertex(context.vertex().id());
-    return placement.workers().get(placement.getWorkerIndex(vertexIndex, context.getTaskIndex())).zone();
+    return placement
+        .workers()
+        .get(placement.getWorkerIndex(vertexIndex, context.getTaskIndex()))
+        .zone();
   }
 
   private SourcePartition getPartition(int partition) {

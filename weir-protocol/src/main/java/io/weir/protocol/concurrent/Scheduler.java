@@ -41,11 +41,6 @@ public interface Scheduler {
     return this;
   }
 
-  /** Returns the number of event-loop threads, without those that replace blocked ones. */
-  default int getThreadCount() {
-    return 1;
-  }
-
   /** Returns the process's times, with the event-loop threads of both schedulers. */
   default CpuTimes getCpuTimes() {
     return new CpuTimes(getNanoTime(), 0, 0, 0);

@@ -168,11 +168,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public int getThreadCount() {
-    return threadCount;
-  }
-
-  @Override
   public CpuTimes getCpuTimes() {
     return timeMeter.measureTimes();
   }

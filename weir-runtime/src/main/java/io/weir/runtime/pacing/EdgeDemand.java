@@ -58,13 +58,6 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
     return new EdgeDemand(needsMarker, schedules);
   }
 
-  /** Returns the demand of all {@code demands} together. */
-  static EdgeDemand mergeDemands(List<EdgeDemand> demands) {
-    var schedules = new HashSet<CloseSchedule>();
-    demands.forEach(demand -> schedules.addAll(demand.closeSchedules));
-    return new EdgeDemand(demands.stream().anyMatch(EdgeDemand::needsMarker), schedules);
-  }
-
   /** Returns the first log time after {@code time} that closes a window, or {@link Times#END}. */
   long findCloseAfter(long time) {
     long closeTime = Times.END;

@@ -146,9 +146,7 @@ public final class Task {
       chain.outputEdges.values().forEach(OutputEdge::flushVersions);
     }
     long backgroundStartNanos = scheduler.getNanoTime();
-    boolean fired = runBackgroundStep();
-    pacer.recordFiring(fired);
-    worked |= fired;
+    worked |= runBackgroundStep();
     finishSlice(sliceStartNanos, backgroundStartNanos);
     pacer.finishSlice(hasWorked ? sliceEndNanos - sliceStartNanos : 0, sliceEndNanos);
     hasWorked = false;
@@ -278,8 +276,7 @@ public final class Task {
     boolean worked = input == InputGate.Outcome.CONSUMED_INPUT;
     // A source is the input of the broadcast join in its task.
     boolean pausesSource =
-        pacer.defersInput()
-            || (chain.source != null && pacer.isThrottled() && !signals.isDraining())
+        (chain.source != null && pacer.isThrottled() && !signals.isDraining())
             || (chain.source != null
                 && chain.waitLimit != null
                 && !chain.waitLimit.acceptsRecords());

@@ -5,7 +5,6 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.checkpoint.CheckpointSummary;
-import io.weir.runtime.pacing.FiringTasks;
 import io.weir.state.TaskSnapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +20,6 @@ public interface TaskHost {
 
   /** Returns the edge's log if its transport has one. */
   @Nullable EdgeLog getEdgeLog(int edgeIndex);
-
-  default FiringTasks getFiringTasks() {
-    return new FiringTasks(1);
-  }
 
   /** Takes over a finished snapshot and the references to its blobs. */
   void acceptSnapshot(long checkpointId, TaskSnapshot snapshot, CheckpointSummary summary);

@@ -10,8 +10,6 @@ import io.weir.runtime.pacing.DutyCycle;
 import io.weir.runtime.pacing.EdgeDemand;
 import io.weir.runtime.pacing.EdgeRule;
 import io.weir.runtime.pacing.FetchRule;
-import io.weir.runtime.pacing.FiringTasks;
-import io.weir.runtime.pacing.ReadDeferral;
 import io.weir.runtime.pacing.RequestRule;
 import io.weir.runtime.pacing.SourceLoad;
 import io.weir.runtime.pacing.Transfer;
@@ -21,7 +19,6 @@ import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the pacing rules to one task: it requests checkpoints, flushes edges between them, and
@@ -46,10 +43,6 @@ final class TaskPacer {
   private final RequestRule requestRule;
   private final boolean hasDirectOutput;
   private final List<PacedEdge> edges = new ArrayList<>();
-  private final FiringTasks firingTasks;
-
-  /** Null unless the task has a source. */
-  private final @Nullable ReadDeferral readDeferral;
 
   private final DutyCycle dutyCycle = new DutyCycle();
 
@@ -61,12 +54,6 @@ final class TaskPacer {
   private boolean reportedFinished;
   private boolean replaying;
   private boolean hasFired;
-  private boolean firing;
-
-  /** True if the source has deferred its input since the latest snapshot. */
-  private boolean hasDeferred;
-
-  private SourceLoad lastLoad = SourceLoad.NONE;
   private boolean pausedForMemory;
   private long nextYieldNanos;
   private long eagerFlushIntervalNanos;
@@ -89,15 +76,6 @@ final class TaskPacer {
     chain.outputEdges.forEach(this::addEdge);
     hasDirectOutput =
         chain.source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
-    firingTasks = setup.host().getFiringTasks();
-    readDeferral =
-        chain.source == null
-            ? null
-            : new ReadDeferral(
-                edges.stream().map(PacedEdge::demand).toList(),
-                firingTasks,
-                setup.context().wakeUp(),
-                timerNanos);
   }
 
   long getSnapshotId() {
@@ -150,24 +128,6 @@ final class TaskPacer {
   /** Returns true if firing waits for the next snapshot, which its output has requested. */
   boolean isBudgetExhausted() {
     return hasFired && hasRequested() && countOutputBytes() > budgetEndBytes;
-  }
-
-  /** Returns true if the source leaves the threads to the tasks that fire windows. */
-  boolean defersInput() {
-    boolean defers =
-        readDeferral != null && readDeferral.getRemainingNanos(scheduler.getNanoTime()) > 0;
-    hasDeferred |= defers;
-    return defers;
-  }
-
-  /** Takes whether the latest slice has fired windows or packed their output. */
-  void recordFiring(boolean newFiring) {
-    if (newFiring && !firing) {
-      firingTasks.addTask();
-    } else if (firing && !newFiring) {
-      firingTasks.removeTask();
-    }
-    firing = newFiring;
   }
 
   /**
@@ -224,11 +184,6 @@ final class TaskPacer {
       } else {
         chain.source.setFetchInterval(FetchRule.computeWindowedInterval(millisUntilClose));
       }
-    }
-    if (readDeferral != null) {
-      readDeferral.recordTime(chain.operators.getLast().getOutputTime(), nowNanos);
-      long deferralNanos = readDeferral.getRemainingNanos(nowNanos);
-      delayNanos = deferralNanos == 0 ? delayNanos : Math.min(delayNanos, deferralNanos);
     }
     if (!hasRequested()) {
       long requestDelayNanos = needsSnapshot() ? 0 : requestRule.getRequestDelayNanos(nowNanos);
@@ -310,19 +265,15 @@ final class TaskPacer {
   private SourceLoad measureLoad(SourceOperator source) {
     long offsetCount = source.sumOffsets() - snapshotInputPosition;
     snapshotInputPosition += offsetCount;
-    // The lag of deferred input is no backlog, whose longer interval would delay the close.
-    if (!hasDeferred) {
-      lastLoad =
-          SourceLoad.describeTask(
-              offsetCount,
-              source.getReadableLag(),
-              source.getMaxLogTime(),
-              source.findLiveLogTime(),
-              scheduler.getEpochMillis());
-    }
-    hasDeferred = false;
-    replaying = lastLoad.replayingTaskCount() > 0;
-    return lastLoad;
+    var load =
+        SourceLoad.describeTask(
+            offsetCount,
+            source.getReadableLag(),
+            source.getMaxLogTime(),
+            source.findLiveLogTime(),
+            scheduler.getEpochMillis());
+    replaying = load.replayingTaskCount() > 0;
+    return load;
   }
 
   private long countOutputBytes() {

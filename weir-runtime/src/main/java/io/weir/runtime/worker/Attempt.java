@@ -20,7 +20,6 @@ import io.weir.runtime.checkpoint.CheckpointNode;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.source.BacklogLimits;
-import io.weir.runtime.pacing.FiringTasks;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StoreReadLimit;
 import io.weir.runtime.task.Failures;
@@ -74,7 +73,6 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   private final Map<TaskId, TaskSlot> slots = new LinkedHashMap<>();
   private final DeferredWakeUps deferredWakeUps;
   private final CheckpointNode checkpointNode;
-  private final FiringTasks firingTasks;
   private final AtomicInteger startedCount = new AtomicInteger();
   private final AtomicBoolean failed = new AtomicBoolean();
   private final AtomicBoolean readLimitSet = new AtomicBoolean();
@@ -91,7 +89,6 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
         new JobScope(
             shared.scheduler(), new AttemptId(deployment.job().id(), deployment.attempt()));
     services = shared.withResources(scope, shared.buffers());
-    firingTasks = new FiringTasks(shared.scheduler().getThreadCount());
     this.jobMailbox = jobMailbox;
     this.deployment = deployment;
     this.storage = storage;
@@ -285,11 +282,6 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   @Override
   public void requestCheckpoint(long snapshotId) {
     executeInMailbox(() -> checkpointNode.requestCheckpoint(snapshotId));
-  }
-
-  @Override
-  public FiringTasks getFiringTasks() {
-    return firingTasks;
   }
 
   @Override

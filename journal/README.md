@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Exactly once in files and in PostgreSQL](file-sink.md)
 - [CSV: rules instead of samples](csv-rules.md)
 - [JSON decoding](json.md)
+- [Whole Kafka records, Avro and Protobuf](formats.md)
 
 ## Updates and upgrades
 

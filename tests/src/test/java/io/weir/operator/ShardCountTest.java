@@ -58,7 +58,9 @@ final class ShardCountTest {
 
     @Override
     public SinkEncoder<Item> createEncoder() {
-      throw new UnsupportedOperationException();
+      return (_, _) -> {
+        throw new UnsupportedOperationException();
+      };
     }
 
     @Override

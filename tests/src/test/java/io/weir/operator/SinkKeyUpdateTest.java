@@ -48,7 +48,9 @@ final class SinkKeyUpdateTest {
 
     @Override
     public SinkEncoder<Item> createEncoder() {
-      throw new UnsupportedOperationException();
+      return (_, _) -> {
+        throw new UnsupportedOperationException();
+      };
     }
 
     @Override

@@ -12,6 +12,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Cheap commits](commit-path.md)
 - [The durable write path](write-path.md)
 - [Recovery](recovery.md)
+- [Standbys and warm moves](standby.md)
 - [The coordinator and operations on a running job](coordinator.md)
 - [The structure of the leader](leader-structure.md)
 - [Operations on a job that makes no progress](job-operations.md)

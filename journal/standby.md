@@ -1,0 +1,57 @@
+# Standbys and warm moves
+
+**Problem.** At 500,000 readings/s, a killed alert worker cost 596 ms, a silent one 3,687 ms, a silent leader 2,783 ms and a job upgrade 1,635 ms. A planned move loaded its state after the old tasks had stopped.
+docs/benchmarks/failures.md has all runs after the change. Figures from *four cores* below are from a shared machine, with the broker and the load on the same four cores, and show only causes.
+
+## One mechanism
+
+| question | choice | alternative |
+| --- | --- | --- |
+| what a standby is | A worker that repeats the preparation of a planned move without end. The attempt that follows is an ordinary one. | A second active copy needs no switch, but chunk boundaries depend on timing, so two copies cannot share a sink. |
+| where it is recorded | Nowhere. Its keepalives name the region, and every replica hears them. | In the region's record, each change of a standby would be a write to the store and the log. |
+| how loaded state continues | A store's entries are a function of its manifest and the concatenated bytes of its deltas. A later snapshot continues the load if its bytes begin with the applied ones. | Comparing checkpoint ids would need the lineage of attempts. Comparing only blob locations fails at once, since the log merges its small deltas, so the last 32 KiB are kept and compared. |
+| the collector | No pin. A round that loses the race fails, and the next one reads a later checkpoint. | A pin costs a PUT and a DELETE each second, and needs an expiry. |
+| memory | Prepared state spills at three quarters of the budget, before running tasks pause. | Dropping it would load it again every round. |
+| placement | The leader places once, prepares, and uses that placement while its workers are available. | Placing again at the switch can choose other workers than those that have loaded. |
+
+A flush, or a delta that leaves the log because its namespace was logged whole, restarts the load. Applying the later deltas regardless would be right within one lineage, but nothing in a snapshot proves that.
+
+## Detection
+
+A pause of 300 ms must change nothing, and a silence must cost 1 s with the failover. That leaves 450 ms, with a keepalive every 50 ms.
+Heartbeats could not serve: they pass through a mailbox on the event loops, and each costs a replica the handling of all its attempts.
+
+- The standby is the witness that the leader itself was not paused. The timeout counts only while the witness is regular, because a leader that wakes reads its sockets in any order.
+- A new sender starts with an assumed gap of 500 ms. Without it, the shortest timeout applied just when a process compiles most.
+- Ratis's follower sleeps for an election timeout and only then checks for silence, so 1.2 to 1.6 s became up to 3.2 s. Lower timeouts would also make a loaded leader step down.
+  The replicas use the same keepalives instead, and the election that a killed leader already caused. It skips the pre-vote, so a majority must report the silence first.
+
+**Mistake.** The first verdict expired only the worker that it named. In a silent zone the region had two workers, and the second was replaced 2.9 s after the first. A verdict now expires every worker whose keepalive is overdue.
+
+## Loaded state was not the delay
+
+With state and detection in place, a run with 8 engine cores still gave 810 ms for a kill, 1,613 ms for a silence and 2,416 ms for an upgrade. The tasks ran 72 to 110 ms after the deployment,
+and all alerts of the following second arrived together. The guess was a wait in the source. A compiler log showed instead that the standby defined the region's copies of the source and join loops
+at its first record, and had optimized them 0.8 to 1.4 s later on four cores. Those copies are per consumer class, so running `main` on the same JAR does not compile them.
+
+| option | verdict |
+| --- | --- |
+| create empty tasks, as the warm-up does | loads classes, and compiles nothing |
+| decode records without calling functions | leaves the copies cold |
+| run the whole region | repeats the side effects of its functions, and needs sinks that claim nothing |
+| a dry run of the source tasks, if all their operators are shared with another region | chosen: such operators already run twice, and must have no side effects |
+
+Three things failed at first. A dry run at the job's start read no record, so it now repeats until one has read a million. One that followed the loading of a JAR found its checkpoint collected, so it starts with the next round.
+And its links did not split bundles, which the receiver then read as a watermark.
+
+## The sink's claim
+
+A shard's claim is about 30 sequential requests, and took 344 to 425 ms in that run. Ten of them checked the markers of five producers one after another; four of those checks now overlap.
+The publisher's backoff reached 1 s during a broker's failover, and now stays at 200 ms for the first 10 s. Neither was timed alone.
+
+**Connections are not kept open.** A connection pool belongs to one attempt, so that each attempt reads the credentials again, and the fencing requests cannot be sent early. On four cores, the first response of a claim came after 25 ms of 580.
+With TLS and SASL across zones the share will be larger; that was not measured.
+
+## Updates
+
+An update halted a small region for up to 3 s while `main` emptied its channels or published a window close. It is now released after 0.5 s, and halts again once `main` is ready.

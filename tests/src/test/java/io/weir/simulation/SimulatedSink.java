@@ -12,6 +12,7 @@ import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.ByteWriter;
 import io.weir.codec.Utf8;
 import io.weir.protocol.job.JobSpec;
+import io.weir.runtime.plan.Planner;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -157,7 +158,7 @@ final class SimulatedSink implements Sink<String> {
 
   @Override
   public SinkEncoder<String> createEncoder() {
-    if (encoderFails) {
+    if (encoderFails && !isCalledByPlanner()) {
       throw new IllegalStateException("injected failure");
     }
     return (line, output) -> {
@@ -301,5 +302,13 @@ final class SimulatedSink implements Sink<String> {
 
   private static List<String> parseLines(byte[] chunk) {
     return new String(chunk, StandardCharsets.UTF_8).lines().toList();
+  }
+
+  /** The injected failure is that of a task's start, which the planner's own call would prevent. */
+  private static boolean isCalledByPlanner() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(frame -> frame.getClassName().equals(Planner.class.getName())));
   }
 }

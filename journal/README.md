@@ -15,6 +15,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Standbys and warm moves](standby.md)
 - [The coordinator and operations on a running job](coordinator.md)
 - [The structure of the leader](leader-structure.md)
+- [Overload: hot partitions, a throttle for the main region, and one placement controller](overload.md)
 - [Operations on a job that makes no progress](job-operations.md)
 - [Cluster identity](cluster-identity.md)
 - [Pinning a savepoint of the full history](pinned-savepoints.md)

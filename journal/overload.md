@@ -1,0 +1,64 @@
+# Overload
+
+**Problem.** Weir stayed exact under overload, but the alerts paid for it. In single runs on saturated cores, a hot partition delayed the alerts of all others by 26 to 29 s.
+After half of the workers were lost, alerts were 174 s late, more than the windows. A shortage of processors on all workers caused 22 rollbacks in 160 s, and a tenfold burst cost 59 s, since each doubling of the alert region waited 20 s.
+Three rules moved tasks, for slow, starved and busy workers. None asked whether the target was any better.
+
+docs/benchmarks/failures.md has the scenario runs.
+
+## A hot partition
+
+[Alignment](input-alignment.md) paused every task of all connected sources. But a temporal join's records wait only for its versions, so the graph now names the sources that each source awaits.
+
+| option for the versions | verdict |
+| --- | --- |
+| pause them for the slowest partition of the records, as before | The live partitions then wait for versions, so nothing is gained. |
+| never pause them | Not built. A day of feeder events would again be stored before a replay needs it. |
+| pause them for the fastest partition of the records | Chosen. The join keeps the versions between the slowest and the fastest, in segments. |
+
+Two more things tied the partitions together. A backlog raised the checkpoint interval to 700 ms for all of them, and now does not while a live partition waits for no other. And a task fetched its oldest partition first.
+
+Eight tasks with two partitions each needed 100 µs per reading, and one partition got 750,000 readings in 10 s. The largest alert delays, in single runs:
+
+| build | other tasks | the hot task's other partition |
+| --- | --- | --- |
+| before | 26 to 29 s | starved |
+| live partitions first in a fetch, and a backlog's fetch limited to 50 ms of work | 0.74 s | 22 s |
+HOTROW
+My first limit applied only to a partition with a backlog. But a burst that fits into a fetch is no backlog yet, and it had filled the queue before the limit began.
+
+## The main region yields
+
+| option | verdict |
+| --- | --- |
+| a lower scheduling priority for the main region's threads | Not built. An unprivileged process cannot raise it again, it would also yield to every other program, and it does nothing under a container's quota or for fetches. |
+| each worker pauses its own tasks | Not built. It cannot see a declared region in another process on the same cores. |
+| pause whenever a declared region lags | Not built. A region that its own threads or a sink limit would stop the windows for nothing. |
+| the leader sets a duty cycle, which halves and rises linearly | Chosen. Without a leader nothing commits anyway. |
+
+Busy time cannot tell a wait for a processor from a blocking user function, and neither can CPU time. The kernel's run-queue delay can, so workers report that.
+The lag omits records that wait for versions: a job whose versions have a heartbeat every 500 ms would otherwise be throttled for ever.
+
+## One controller
+
+A move is a rent-or-buy decision: it is made once the delay that it would have saved exceeds its cost. The former timeouts follow from that. A starved alert worker has lost 0.7 s when it is first reported, which already pays for the move.
+A wide region waits 22 s for the same evidence.
+
+| question | choice | alternative |
+| --- | --- | --- |
+| a task's CPU time | its busy time, with the worker's share of running in runnable time | The thread's CPU clock costs two system calls per slice. |
+| a source's load on the network | records per second | Readers report no bytes. Partitions do not move yet, so only a region's total matters. |
+| a slow worker | is left only if its CPU time per record is high | By busy time alone, a healthy survivor that shared its cores with the alerts was excluded for 10 minutes. |
+| a limit of one slow worker in four | removed | The targets' room limits the exclusions. |
+| which workers prove that a starved one is alone | those that have reported since its stalls began | Older heartbeats call every worker healthy at the start of a shortage. |
+
+`LoadScenario` checks in the simulator that placement settles. Its first failure was its own: the simulated link probes, every 250 ms, always met a pause that recurred every 100 ms, so the worker seemed unreachable.
+
+## A slow leader
+
+The leader measures its stalls as a worker does, and a follower without any takes over. Ratis has no way to exclude a candidate at run time, except by a configuration change. So a starved replica fails its own pre-votes for two election timeouts.
+It then stands, since it may be the only one with all committed entries.
+
+## Not built
+
+Partitions and key ranges stay with their tasks. A worker at half speed that is saturated only during closes keeps its tasks, since no bottleneck lasts 15 s.

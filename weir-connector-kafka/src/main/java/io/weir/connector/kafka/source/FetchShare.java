@@ -20,10 +20,16 @@ final class FetchShare {
 
   private final Map<PartitionCursor, Long> lastTurns = new HashMap<>();
   private long turnCount;
-  private volatile int shareBytes = MIN_SHARE_BYTES;
+  private volatile int shareBytes = 4 * MIN_SHARE_BYTES;
 
   /** The time without queue capacity since the last request. */
   private long blockedNanos;
+
+  /**
+   * When the share last grew, or the task was last slow. A larger share also makes room in the
+   * queue, so it could otherwise grow without waiting for the task.
+   */
+  private long changeNanos;
 
   private boolean blocked;
   private long updateNanos;
@@ -48,7 +54,11 @@ final class FetchShare {
     }
     if (blockedNanos > MAX_QUEUE_NANOS) {
       shareBytes = Math.max(MIN_SHARE_BYTES, shareBytes / 2);
-    } else if (blockedNanos < MAX_QUEUE_NANOS / 2 && !backlogs.isEmpty()) {
+    }
+    if (blockedNanos >= MAX_QUEUE_NANOS / 2 || turnCount == 1) {
+      changeNanos = updateNanos;
+    } else if (!backlogs.isEmpty() && updateNanos - changeNanos >= MAX_QUEUE_NANOS) {
+      changeNanos = updateNanos;
       shareBytes = Math.min(MAX_SHARE_BYTES, 2 * shareBytes);
     }
     blockedNanos = 0;

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FetchOrderTest {
   private final FetchOrder order = new FetchOrder();
@@ -43,21 +45,29 @@ final class FetchOrderTest {
     assertThat(firstBacklogs).filteredOn(behind::equals).hasSize(3);
   }
 
-  @Test
-  void limitsABacklogBesideALivePartitionToWhatTheTaskProcessesQuickly() {
+  /** The broker answers within a millisecond, so only the task limits the fetches. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 5_000, 50_000})
+  void queuesOnlyWhatTheTaskProcessesQuickly(int bytesPerMillisecond) {
     order.requestFairReads();
     ahead.unfetchedCount = 0;
-    List<PartitionCursor> cursors = List.of(behind, ahead);
-    for (int bytesPerMillisecond : new int[] {100_000, 2_000}) {
-      long nowNanos = 0;
-      for (int fetch = 0; fetch < 20; fetch++) {
-        int byteCount = order.getPartitionBytes(behind, 1 << 22);
-        var _ = order.selectCursors(cursors, false, nowNanos);
-        nowNanos += TimeUnit.MILLISECONDS.toNanos(byteCount / bytesPerMillisecond);
-        order.sortCursors(order.selectCursors(cursors, true, nowNanos));
+    long queuedBytes = 0;
+    int requestCount = 0;
+    for (int millis = 0; millis < 10_000; millis++) {
+      List<PartitionCursor> selected =
+          order.selectCursors(
+              List.of(behind, ahead),
+              queuedBytes < order.limitBytes(3 << 20),
+              TimeUnit.MILLISECONDS.toNanos(millis));
+      if (!selected.isEmpty()) {
+        order.sortCursors(selected);
+        queuedBytes += order.getPartitionBytes(behind, 1 << 22);
+        requestCount++;
       }
-      assertThat(order.getPartitionBytes(behind, 1 << 22) / bytesPerMillisecond).isBetween(25, 50);
+      assertThat(queuedBytes / bytesPerMillisecond).as("the queue's milliseconds").isLessThan(400);
+      queuedBytes = Math.max(0, queuedBytes - bytesPerMillisecond);
     }
+    assertThat(requestCount).isLessThan(600);
   }
 
   @Test
@@ -65,9 +75,9 @@ final class FetchOrderTest {
     order.requestFairReads();
     behind.unfetchedCount = 0;
     for (int fetch = 0; fetch < 20; fetch++) {
-      order.sortCursors(order.selectCursors(List.of(behind), true, fetch));
+      order.sortCursors(order.selectCursors(List.of(behind), true, TimeUnit.SECONDS.toNanos(fetch)));
     }
-    assertThat(order.getPartitionBytes(behind, 1 << 22)).isLessThan(1 << 16);
+    assertThat(order.getPartitionBytes(behind, 1 << 22)).isLessThanOrEqualTo(1 << 16);
   }
 
   private static PartitionCursor createBacklog(int partition, long timestamp) {

@@ -24,8 +24,11 @@ Eight tasks with two partitions each needed 100 µs per reading, and one partiti
 | --- | --- | --- |
 | before | 26 to 29 s | starved |
 | live partitions first in a fetch, and a backlog's fetch limited to 50 ms of work | 0.74 s | 22 s |
-HOTROW
+| every partition's share limited, and doubled with each request that found room | 1.1 s | 11 s |
+| the share doubled at most every 50 ms (chosen) | 0.44 s | 5 s |
+
 My first limit applied only to a partition with a backlog. But a burst that fits into a fetch is no backlog yet, and it had filled the queue before the limit began.
+The second grew without bound, since a larger share itself made room in the queue. I did not find the cause of the last 5 s. A fetch returns at least one whole batch, and the writer's batches may have 768 KiB.
 
 ## The main region yields
 

@@ -75,7 +75,8 @@ final class FetchOrderTest {
     order.requestFairReads();
     behind.unfetchedCount = 0;
     for (int fetch = 0; fetch < 20; fetch++) {
-      order.sortCursors(order.selectCursors(List.of(behind), true, TimeUnit.SECONDS.toNanos(fetch)));
+      order.sortCursors(
+          order.selectCursors(List.of(behind), true, TimeUnit.SECONDS.toNanos(fetch)));
     }
     assertThat(order.getPartitionBytes(behind, 1 << 22)).isLessThanOrEqualTo(1 << 16);
   }

@@ -12,12 +12,14 @@ import io.weir.api.connector.SinkWriter;
 import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSink;
 import io.weir.connector.file.FileSource;
+import io.weir.runtime.plan.Planner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -37,7 +39,7 @@ public final class FaultyJob implements Job {
 
     @Override
     public SinkEncoder<Row> createEncoder() {
-      if (fault.equals("encoder")) {
+      if (fault.equals("encoder") && !isCalledByPlanner()) {
         causeFault("heap");
       }
       return sink.createEncoder();
@@ -102,6 +104,12 @@ public final class FaultyJob implements Job {
     } catch (InterruptedException exception) {
       throw new IllegalStateException(exception);
     }
+  }
+
+  /** A fault in the planner's call of {@code createEncoder} would precede the warm-up. */
+  private static boolean isCalledByPlanner() {
+    return Arrays.stream(Thread.currentThread().getStackTrace())
+        .anyMatch(frame -> frame.getClassName().equals(Planner.class.getName()));
   }
 
   private static void checkClassLoader() {

@@ -87,7 +87,9 @@ public final class OutputChannel {
     if (hasRecords()
         ? hasCredit || mode == FlushMode.FORCE_RECORDS || mode == FlushMode.FORCE_ALL
         : hasNewProgress && ((hasCredit && !blocked) || mode == FlushMode.FORCE_ALL)) {
-      queueBatch(time, mode == FlushMode.DEFERRED);
+      // Progress before a marker is read with that marker.
+      queueBatch(
+          time, mode == FlushMode.DEFERRED || (mode == FlushMode.FORCE_RECORDS && !hasRecords()));
     }
     return unsent.isEmpty() && !hasRecords() && time <= sentTime;
   }
@@ -134,7 +136,9 @@ public final class OutputChannel {
 
   /** Sends {@code marker} ahead of the unsent frames, and returns those. */
   public ChannelState sendMarker(Marker marker) {
-    context.link().sendMessage(marker.toFrame(context.id()));
+    byte[] markerFrame = marker.toFrame(context.id());
+    deferral.markFrame(markerFrame, false);
+    context.link().sendMessage(markerFrame);
     var frames = new ArrayList<Blob>();
     unsent.captureFrames(unsent.getFrameCount(), frames);
     if (appender != null) {

@@ -15,7 +15,11 @@ import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.channel.OutputChannel.FlushMode;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.Times;
+import io.weir.protocol.concurrent.Scheduler;
+import java.util.concurrent.TimeUnit;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +42,8 @@ public abstract class OutputEdge implements Consumer<Object> {
 
   /** A wider edge sends partial batches only at the rate of its {@code EdgeRule}. */
   private static final int MAX_CHANNELS_WITH_EAGER_FLUSH = 64;
+
+  private static final long MIN_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The progress of the records on an edge. */
   public interface ProgressSource {
@@ -63,6 +69,12 @@ public abstract class OutputEdge implements Consumer<Object> {
 
   private final boolean carriesVersions;
   private final ProgressSource progress;
+
+  /** True for a sink whose records wait for no progress. */
+  private final boolean onlyReportsProgress;
+
+  private final Scheduler scheduler;
+  private long nextReportNanos;
   private long recordCount;
 
   OutputEdge(EdgeSetup setup, ProgressSource progress) {
@@ -74,6 +86,13 @@ public abstract class OutputEdge implements Consumer<Object> {
     this.carriesStamps = setup.graph().carriesStamps(edge);
     this.hasLog = setup.channelFactory().apply(0).log() != null;
     this.progress = progress;
+    onlyReportsProgress =
+        edge.consumer().operation() instanceof Operation.Write
+            && !carriesFrontier
+            && !carriesStamps
+            && !VersionOrder.needsLogTimeOrder(setup.graph(), edge.targetVertex());
+    scheduler = setup.context().scheduler();
+    nextReportNanos = scheduler.getNanoTime();
     channels = new OutputChannel[setup.getTargetVertex().parallelism()];
     carriesVersions =
         edge.input().port() == 1 && edge.consumer().operation() instanceof Operation.TemporalJoin;
@@ -221,10 +240,23 @@ public abstract class OutputEdge implements Consumer<Object> {
       updateFrontier();
     }
     if (beforeMarker || flushesEagerly) {
+      boolean sendsProgress = mode != FlushMode.FORCE_RECORDS || advanceReportTime(time);
       for (OutputChannel channel : channels) {
-        channel.flushProgress(time, mode);
+        if (sendsProgress || channel.hasRecords()) {
+          channel.flushProgress(time, mode);
+        }
       }
     }
+  }
+
+  /** Returns true if the progress at a marker is due on the channels without records. */
+  private boolean advanceReportTime(long time) {
+    long nowNanos = scheduler.getNanoTime();
+    if (onlyReportsProgress && time != Times.END && nowNanos - nextReportNanos < 0) {
+      return false;
+    }
+    nextReportNanos = nowNanos + MIN_REPORT_INTERVAL_NANOS;
+    return true;
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.runtime.channel.Frames;
+import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.TaskSignals;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +37,7 @@ public final class TaskActor {
 
   private final Scheduler scheduler;
   private final TaskHost host;
+  private final MarkerCounter markers;
   private final TaskSignals signals = new TaskSignals();
   private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
   private final Queue<Consumer<Task>> actions = new ConcurrentLinkedQueue<>();
@@ -50,10 +52,11 @@ public final class TaskActor {
   private volatile @Nullable TimedReport lastReport;
   private @Nullable Task task;
 
-  public TaskActor(Scheduler scheduler, TaskHost host, TerminationListener terminationListener) {
+  public TaskActor(Scheduler scheduler, TaskHost host, MarkerCounter markers, TerminationListener terminationListener) {
     this.terminationListener = terminationListener;
     this.scheduler = scheduler;
     this.host = host;
+    this.markers = markers;
   }
 
   public TaskSignals getSignals() {
@@ -70,14 +73,20 @@ public final class TaskActor {
     }
   }
 
-  /** Queues {@code frame} for the slice that the next {@link #wakeUp} causes. */
-  public void queueFrame(byte[] frame) {
-    if (!stopRequested) {
-      frames.add(frame);
-      if (Frames.getType(frame) == Frames.MARKER) {
-        signals.setUrgent(true);
-      }
+  /**
+   * Queues {@code frame} for the slice that the next {@link #wakeUp} causes. Returns false if that
+   * call can wait.
+   */
+  public boolean queueFrame(byte[] frame) {
+    if (stopRequested) {
+      return false;
     }
+    frames.add(frame);
+    if (Frames.getType(frame) != Frames.MARKER) {
+      return !Frames.isDeferred(frame);
+    }
+    signals.setUrgent(true);
+    return markers.countMarker(Marker.readFrom(frame));
   }
 
   public boolean hasQueuedFrames() {

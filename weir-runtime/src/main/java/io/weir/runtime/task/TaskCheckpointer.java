@@ -58,6 +58,7 @@ final class TaskCheckpointer {
   private final int timeoutFactor;
   private @Nullable Marker marker;
   private @Nullable OpenSnapshot openSnapshot;
+  private boolean needsTimeout;
   private boolean timedOut;
   private long startedCheckpointId;
 
@@ -101,12 +102,9 @@ final class TaskCheckpointer {
     marker = received;
     // A loading task consumes nothing, so waiting would not align it.
     timedOut = chain.isLoading() && !received.requiresEmptyChannels();
-    long checkpointId = received.checkpointId();
-    aligningCheckpointId = checkpointId;
+    aligningCheckpointId = received.checkpointId();
     setup.context().signals().setDraining(received.requiresEmptyChannels());
-    if (!received.requiresEmptyChannels() && (!gate.getChannels().isEmpty() || hasLogOutput)) {
-      scheduleTimeout(checkpointId, timeoutFactor * received.alignmentNanos(), 0);
-    }
+    needsTimeout = !received.requiresEmptyChannels() && (!gate.getChannels().isEmpty() || hasLogOutput);
   }
 
   /**
@@ -118,6 +116,16 @@ final class TaskCheckpointer {
     if (current == null) {
       return true;
     }
+    boolean canWork = advanceCheckpoint(current);
+    // A task that is aligned at once needs no timer.
+    if (needsTimeout && isAligning()) {
+      scheduleTimeout(current.checkpointId(), timeoutFactor * current.alignmentNanos(), 0);
+    }
+    needsTimeout = false;
+    return canWork;
+  }
+
+  private boolean advanceCheckpoint(Marker current) {
     if (openSnapshot == null && (timedOut || gate.isAligned())) {
       if (chain.operators.stream().anyMatch(Operator::prepareSnapshot) && !timedOut) {
         return true;

@@ -185,13 +185,13 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     boolean forwarded = false;
     boolean hasMarker = false;
     for (byte[] channelFrame : bundled ? BundlingLink.splitBundle(frame) : List.of(frame)) {
-      TaskActor receiver = queueOrForward(channelFrame, bundled);
-      forwarded |= receiver == null;
+      TaskActor receiver = findReceiverOrForward(channelFrame, bundled);
       hasMarker |= Frames.getType(channelFrame) == Frames.MARKER;
-      if (receiver != null && Frames.isDeferred(channelFrame)) {
+      if (receiver == null) {
+        forwarded = true;
+      } else if (!receiver.queueFrame(channelFrame)) {
         deferredWakeUps.addFrame(Frames.getExpandedLength(channelFrame));
-      } else if (receiver != null
-          && (receivers.isEmpty() || !receiver.equals(receivers.getLast()))) {
+      } else if (receivers.isEmpty() || !receiver.equals(receivers.getLast())) {
         receivers.add(receiver);
       }
     }
@@ -361,17 +361,15 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     }
   }
 
-  /** Returns the local task that has queued {@code frame}, or null if it was forwarded. */
-  private @Nullable TaskActor queueOrForward(byte[] frame, boolean bundled) {
+  /** Returns the local task that receives {@code frame}, or null if it was forwarded. */
+  private @Nullable TaskActor findReceiverOrForward(byte[] frame, boolean bundled) {
     TaskId id = TaskId.findReceiver(deployment.plan(), frame);
     int receiverIndex = deployment.placement().getWorkerIndex(id.vertexIndex(), id.taskIndex());
     if (receiverIndex != localIndex) {
       relay.forwardFrame(receiverIndex, frame, bundled);
       return null;
     }
-    TaskActor actor = requireNonNull(slots.get(id)).actor;
-    actor.queueFrame(frame);
-    return actor;
+    return requireNonNull(slots.get(id)).actor;
   }
 
   /**

@@ -9,6 +9,7 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.task.Failures;
+import io.weir.runtime.task.MarkerCounter;
 import io.weir.runtime.task.Task;
 import io.weir.runtime.task.TaskActor;
 import io.weir.runtime.task.TaskHost;
@@ -61,7 +62,7 @@ final class TaskSlot {
     this.context = context;
     this.id = id;
     this.actor =
-        new TaskActor(context.services().scheduler(), context.host(), this::handleTermination);
+        new TaskActor(context.services().scheduler(), context.host(), MarkerCounter.createForVertex(context.deployment().plan(), id.vertexIndex()), this::handleTermination);
   }
 
   /**

@@ -63,9 +63,11 @@ final class InputGate {
             .toArray();
     IntUnaryOperator countChannels =
         index -> setup.getPlan().vertices().get(graphEdges.get(index).sourceVertex()).parallelism();
+    // The records in flight at a pause must fit into the last quarter of the limit.
+    long maxCreditBytes = setup.context().readMaxWaitingBytes() / 8;
     window =
         new CreditWindow(
-            setup.channelMemoryBytes(),
+            () -> Math.min(setup.channelMemoryBytes().getAsLong(), maxCreditBytes),
             Arrays.stream(edgeIndexes).map(countChannels).sum(),
             setup.context().deployment().placement().spansHosts());
     window.openReserve(setup.reserveBytes());
@@ -148,10 +150,11 @@ final class InputGate {
     for (int remaining = readyChannels.size(); remaining > 0; remaining--) {
       ReadyChannel ready = readyChannels.removeFirst();
       InputChannel channel = ready.channel();
+      // A frame without records passes the limit, since its progress can release waiting records.
       if (!operator.acceptsInput(ready.port())
-          || (limit != null && ready.port() == 0 && !limit.acceptsRecords())
           || !operator.acceptsChannel(channel.getFrontier())
-          || !channel.openRecords(cursor)) {
+          || !channel.openRecords(cursor)
+          || (limit != null && ready.port() == 0 && !limit.acceptsRecords() && cursor.hasNext())) {
         requeueChannel(ready);
         continue;
       }

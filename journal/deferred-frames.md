@@ -48,3 +48,18 @@ Figures are means for one worker, relays included, from one profiled run each.
 
 **Failed: one wake-up delay of 100 ms.** A relay already delivers once per tick, so the timer only added two wake-ups to each delivery. The delay is now 1 s until 512 KiB wait.
 Each task also reported its time downstream on its own timer. Those reports now fall on multiples of their interval, and are deferred. What remains is mostly the network's tick and its pings.
+
+## Frequent checkpoints
+
+The alert region has 8 sources and 16 sink shards, and about 70 checkpoints per second. Each had 128 markers and about 78 frames with only the time, woke each shard 2.4 times with its commit, and armed 24 alignment timers.
+A sink now wakes for its last marker, gets the time every 250 ms, and arms no timer if it is aligned at once. That gain was not timed.
+
+## Not built
+
+These are estimates from the last column above.
+
+| option | why not |
+| --- | --- |
+| columns without the position and the log time | The header would shrink from 34 to 14 of 110 bytes. The terms that grow with bytes are about 80 ns, so that gains about 15. It needs a second format of channel state, and a failed merge could no longer name its record. The window table reads a frame as columns through `RecordBatch` instead. |
+| the hash in the frame | Computing it again costs 2 to 5 ns, and its 8 bytes would add half to a compressed record. |
+| no compression between host labels of one machine | It costs 27 ns, and the bytes that it saves cost about 30 on loopback at the measured 0.62 ns each. |

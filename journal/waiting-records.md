@@ -28,8 +28,11 @@ A join whose versions are independent keeps its local pause, which is exact and 
 | the same, but the sources stop at three quarters, so that frames in flight still arrive | With 512 KiB, 3 of 4 seeds of `letsSeveralPartitionsCatchUpWithOneThatLeadsThem` stopped for good. The lead itself had filled the buffer, and the slowest partition could not close it. |
 | above three quarters, a lead of half the progress | Chosen. The lead shrinks until the buffer is below three quarters, and a job that no pause helps slows down until it reaches the limit. |
 
+The lead follows the sources' time, not the buffer's, so sources accelerate while the task refuses its input. With credit windows as large as a limit of 512 KiB, one timing of `WaitLimitTest` stopped for good.
+A task's windows now share an eighth of the limit, and frames without records pass it.
+
 ## What remains
 
 - Sources start each attempt without a limit, and a loading task takes a reserve of input. A restart during a pause therefore adds up to that much: two attempts took a buffer from 256 KiB past a limit of 512 KiB, where it stopped with its cause. The default leaves 2 GiB for this.
-- A burst of more than a quarter of the limit from a window or a join upstream can reach the limit. The task then refuses the progress behind that burst too, until the limit is raised.
+- A burst of more than a quarter of the limit from a window or a join upstream can reach the limit. The task then refuses the rest of that burst, and so the progress behind it, until the limit is raised.
 - The data path has one comparison more for each batch in these tasks, and one for each fetched batch in a Kafka source. Neither was timed.

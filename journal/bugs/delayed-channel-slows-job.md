@@ -14,3 +14,5 @@
 - **Test.** The expected failure `FlowControlTest.keepsThroughputBesideADelayedChannel`; any other violated condition fails it. The scenario `DELAYED_CHANNEL_UNKEYED` requires the promise without the merge.
 - **P4.** The merge's other inputs are related edges, so P4 does not cover them. The scenario had become an expected failure as a whole, which left P4 untested for a keyed sink. It now has an unconnected pipeline in the same job, on the same links, which must keep half of its throughput.
   The merge must also keep taking records and committing. Only its own throughput is still an expected failure, now `keepsTheThroughputOfAMergeWithADelayedChannel`.
+- **Considered, not built: a source stamps one round ahead.** Its frontier then covers the next checkpoint interval of the other channels, as lookahead does in a conservative parallel simulation.
+  Always on, that delays the source's output by one checkpoint. Switched on after a late marker, it takes effect two delays later, since the new frontier travels on the delayed channel.

@@ -2,6 +2,7 @@ package io.weir.runtime.edge;
 
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteWriter;
+import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.KeyGroupRange;
@@ -18,13 +19,12 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
-import io.weir.protocol.concurrent.Scheduler;
-import java.util.concurrent.TimeUnit;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A task's channels on one outgoing edge. Subclasses encode and route the records. */

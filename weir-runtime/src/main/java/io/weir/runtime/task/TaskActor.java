@@ -52,7 +52,11 @@ public final class TaskActor {
   private volatile @Nullable TimedReport lastReport;
   private @Nullable Task task;
 
-  public TaskActor(Scheduler scheduler, TaskHost host, MarkerCounter markers, TerminationListener terminationListener) {
+  public TaskActor(
+      Scheduler scheduler,
+      TaskHost host,
+      MarkerCounter markers,
+      TerminationListener terminationListener) {
     this.terminationListener = terminationListener;
     this.scheduler = scheduler;
     this.host = host;

@@ -104,7 +104,8 @@ final class TaskCheckpointer {
     timedOut = chain.isLoading() && !received.requiresEmptyChannels();
     aligningCheckpointId = received.checkpointId();
     setup.context().signals().setDraining(received.requiresEmptyChannels());
-    needsTimeout = !received.requiresEmptyChannels() && (!gate.getChannels().isEmpty() || hasLogOutput);
+    needsTimeout =
+        !received.requiresEmptyChannels() && (!gate.getChannels().isEmpty() || hasLogOutput);
   }
 
   /**

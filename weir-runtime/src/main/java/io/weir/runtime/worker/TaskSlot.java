@@ -62,7 +62,11 @@ final class TaskSlot {
     this.context = context;
     this.id = id;
     this.actor =
-        new TaskActor(context.services().scheduler(), context.host(), MarkerCounter.createForVertex(context.deployment().plan(), id.vertexIndex()), this::handleTermination);
+        new TaskActor(
+            context.services().scheduler(),
+            context.host(),
+            MarkerCounter.createForVertex(context.deployment().plan(), id.vertexIndex()),
+            this::handleTermination);
   }
 
   /**

@@ -50,9 +50,10 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
   }
 
   @Override
-  public long fetchMaxSkippedTime(List<Long> offsets, ToLongFunction<? super T> timeFunction)
+  public long fetchMaxSkippedTime(
+      List<Long> offsets, ToLongFunction<? super T> timeFunction, long latenessMillis)
       throws IOException {
-    return source.fetchMaxSkippedTime(offsets, timeFunction);
+    return source.fetchMaxSkippedTime(offsets, timeFunction, latenessMillis);
   }
 
   @Override

@@ -6,9 +6,14 @@ import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
 import io.weir.api.Windows;
 import io.weir.api.connector.StartPosition;
+import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.state.RefusalException;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.ScriptedLog.Item;
+import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,8 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("simulation")
 final class JobRewindTest {
   private static final long WINDOW_MILLIS = 2000;
-  private static final Map<String, String> PARAMETERS =
-      Map.of(UpdateScenario.REGION_PARAMETER, "copies");
   private static final Map<String, String> DROP_STATE =
       Map.of(RuntimeParameters.ALLOW_DROPPED_STATE, "count,join");
 
@@ -36,6 +41,8 @@ final class JobRewindTest {
 
   @TempDir Path directory;
   private UpdateScenario scenario;
+  private final Map<String, String> parameters =
+      new HashMap<>(Map.of(UpdateScenario.REGION_PARAMETER, "copies"));
   private final List<Item> items = new ArrayList<>();
   private final List<Integer> expectedIds = new ArrayList<>();
   private final List<WindowCount> expectedCounts = new ArrayList<>();
@@ -51,7 +58,7 @@ final class JobRewindTest {
     scenario.failingRegionName = seed % 2 == 0 ? "" : "main";
     scenario.cluster.expectedErrors.add("injected failure at the start");
 
-    scenario.submitJob(PARAMETERS);
+    scenario.submitJob(parameters);
     appendItems(4);
     assertThat(updateJob(Map.of())).isCompleted();
     scenario.failingRegionName = "";
@@ -131,6 +138,151 @@ final class JobRewindTest {
     checkOutput();
   }
 
+  /** The standby of the small region has prepared the plan that the rewind replaces. */
+  @SeededTest(seedCount = 6)
+  void keepsARewindThroughTheFailoverToAStandby(long seed) {
+    if (seed % 2 == 0) {
+      parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    }
+    createScenario(seed);
+    IntStream.range(0, 6).forEach(_ -> scenario.cluster.addWorker());
+    scenario.advanceClock(600);
+    runJob();
+    assertThat(getSideRegion().standbys()).isNotEmpty();
+
+    assertThat(rewindJob(items.size() - 5, DROP_STATE, false)).isCompleted();
+    expectedCounts.clear();
+    expectedCounts.addAll(readCounts());
+    int startIndex = items.size() - 5;
+    scenario.advanceClock(seed < 3 ? 0 : 3000);
+    scenario.cluster.restartNode(
+        getSideRegion().record().deployment().placement().workers().getFirst().id(), 5000);
+    appendItems(16);
+
+    expectOutputFrom(startIndex);
+    checkOutput();
+  }
+
+  @SeededTest(seedCount = 2)
+  void refusesARewindWithAPendingRepair(long seed) {
+    startJob(seed);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    var repair = new Repair(0, Repair.Action.SET_POSITION, "versions", 0, 1L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+
+    assertThat(rewindJob(5, DROP_STATE, false).exceptionNow())
+        .hasMessageContaining("pending repair");
+    assertThat(updateJob(Map.of())).isCompleted();
+    scenario.advanceClock(3000);
+    assertThat(rewindJob(5, DROP_STATE, false)).isCompleted();
+    appendItems(8);
+
+    expectOutputFrom(5);
+    checkOutput();
+  }
+
+  @SeededTest(seedCount = 4)
+  void rewindsAJobThatHasNotCommittedSinceItsSavepoint(long seed) {
+    startJob(seed);
+    var savepoint = new MemoryStore(() -> {});
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    assertThat(scenario.callLeader(leader -> leader.createSavepoint("job", savepoint)))
+        .isCompleted();
+    assertThat(scenario.callLeader(leader -> leader.cancelJob("job", true))).isCompleted();
+    scenario.advanceClock(1000);
+    scenario.cluster.expectedErrors.add("injected failure at the start");
+    scenario.failingRegionName = seed % 2 == 0 ? "main" : UpdateScenario.REGION_NAME;
+    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 2);
+    assertThat(scenario.callLeader(leader -> leader.restoreJob(spec, savepoint, null)))
+        .isCompleted();
+    scenario.advanceClock(1000);
+
+    assertThat(rewindJob(5, DROP_STATE, false)).isCompleted();
+    scenario.advanceClock(1000);
+    assertThat(
+            scenario
+                .callLeader(leader -> leader.createSavepoint("job", new MemoryStore(() -> {})))
+                .exceptionNow())
+        .isInstanceOf(RefusalException.class);
+    scenario.failingRegionName = "";
+    appendItems(8);
+
+    expectOutputFrom(5);
+    checkOutput();
+  }
+
+  @SeededTest(seedCount = 2)
+  void refusesAWindowThatIsAddedBeforeTheFirstCheckpointOfAStart(long seed) {
+    parameters.put("counts", "false");
+    parameters.remove(UpdateScenario.REGION_PARAMETER);
+    createScenario(seed);
+    appendItems(9);
+    scenario.readings.startPosition = StartPosition.latest();
+    scenario.failingRegionName = "main";
+    scenario.cluster.expectedErrors.add("injected failure at the start");
+    scenario.submitJob(parameters);
+    appendItems(1);
+
+    assertThat(updateJob(Map.of("counts", "true")).exceptionNow())
+        .hasMessageContaining("--allow-partial-results=count");
+    assertThat(
+            updateJob(Map.of("counts", "true", RuntimeParameters.ALLOW_PARTIAL_RESULTS, "count")))
+        .isCompleted();
+  }
+
+  /** The job fails in a backlog, so its last checkpoint can have records in its channels. */
+  @SeededTest(seedCount = 6)
+  void losesNoRecordInFlightAtARewindToTheCommittedOffset(long seed) {
+    int itemCount = 40_000;
+    scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, builder) -> {
+              int failingId = builder.isEnabled("fails") ? itemCount * 3 / 4 : -1;
+              builder.writeRows(
+                  builder
+                      .getReadings()
+                      .keyBy(Integer.class, Item::id)
+                      .<Item>process(
+                          "pass",
+                          Item.class,
+                          (item, context) -> {
+                            if (item.id() == failingId) {
+                              throw new IllegalStateException("injected failure");
+                            }
+                            context.emit(item);
+                          }),
+                  "copies",
+                  Item.class);
+            });
+    parameters.clear();
+    for (int index = 0; index < itemCount; index++) {
+      scenario.readings.clockOffsetMillis++;
+      items.add(scenario.readings.appendItem(0));
+    }
+    scenario.submitJob(Map.of("fails", "true"));
+    scenario.advanceClock(10_000);
+
+    CompletableFuture<?> rewind = rewindJob((int) scenario.acknowledgedOffset, Map.of(), false);
+    if (rewind.isCompletedExceptionally()) {
+      assertThat(rewind.exceptionNow()).hasMessageContaining("readings:in-flight");
+      assertThat(updateJob(Map.of())).isCompleted();
+    }
+
+    scenario.advanceClock(20_000);
+    assertThat(new TreeSet<>(scenario.readColumn("copies", "id")).size()).isEqualTo(itemCount);
+  }
+
+  private JobView getSideRegion() {
+    var job =
+        (Optional<?>)
+            scenario
+                .callLeader(leader -> CompletableFuture.completedFuture(leader.getJob("job")))
+                .join();
+    return ((JobView) job.orElseThrow()).regions().getLast();
+  }
+
   private void createScenario(long seed) {
     scenario =
         new UpdateScenario(
@@ -139,6 +291,9 @@ final class JobRewindTest {
             (_, builder) -> {
               DataStream<Item> joined = builder.joinReadings(seed % 3 == 0);
               builder.writeRows(joined, "copies", Item.class);
+              if (builder.parameters.getString("counts", "true").equals("false")) {
+                return;
+              }
               builder.writeRows(
                   joined
                       .keyBy(Integer.class, _ -> 0)
@@ -156,7 +311,11 @@ final class JobRewindTest {
 
   private void startJob(long seed) {
     createScenario(seed);
-    scenario.submitJob(PARAMETERS);
+    runJob();
+  }
+
+  private void runJob() {
+    scenario.submitJob(parameters);
     appendItems(24);
     expectOutputFrom(0);
     checkOutput();
@@ -221,9 +380,9 @@ final class JobRewindTest {
                 "job", spec -> spec.withParameters(addParameters(overrides)), position, dryRun));
   }
 
-  private static Map<String, String> addParameters(Map<String, String> overrides) {
-    var parameters = new HashMap<>(PARAMETERS);
-    parameters.putAll(overrides);
-    return parameters;
+  private Map<String, String> addParameters(Map<String, String> overrides) {
+    var merged = new HashMap<>(parameters);
+    merged.putAll(overrides);
+    return merged;
   }
 }

@@ -93,8 +93,12 @@ final class RewindFaultTest {
     var position = StartPosition.atTime(Instant.ofEpochMilli(items.get(START_ID).timestamp()));
     Map<String, String> parameters =
         Map.of(
-            UpdateScenario.REGION_PARAMETER, "copies",
-            RuntimeParameters.ALLOW_DROPPED_STATE, "count,join");
+            UpdateScenario.REGION_PARAMETER,
+            "copies",
+            RuntimeParameters.ALLOW_DROPPED_STATE,
+            "count,join",
+            RuntimeParameters.ALLOW_PARTIAL_RESULTS,
+            "readings:in-flight");
     var _ =
         scenario.cluster.callLeader(
             leader ->

@@ -157,7 +157,8 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   }
 
   @Override
-  public long fetchMaxSkippedTime(List<Long> offsets, ToLongFunction<? super Item> timeFunction) {
+  public long fetchMaxSkippedTime(
+      List<Long> offsets, ToLongFunction<? super Item> timeFunction, long latenessMillis) {
     return partitions.stream()
         .flatMap(
             items ->

@@ -24,6 +24,11 @@ public final class SnapshotSections {
 
   public static final List<String> INPUT_BUFFERS = List.of(REORDER_BUFFER, SORT_BUFFER);
 
+  /** The sections with the frames of a task's channels. Each exists only if there are any. */
+  public static final String INPUT_CHANNELS = "inputs";
+
+  public static final String OUTPUT_CHANNELS = "outputs";
+
   private static final byte FORMAT_VERSION = 1;
 
   /** The stored form of a buffer: the indexes of its blobs of records. */
@@ -82,6 +87,11 @@ public final class SnapshotSections {
         .flatMap(
             bytes ->
                 Codecs.forType(InheritedAdjustments.class).fromBytes(bytes).sections().stream());
+  }
+
+  public static boolean hasChannelState(byte[] metadata) {
+    Map<String, byte[]> sections = decodeSections(metadata);
+    return sections.containsKey(INPUT_CHANNELS) || sections.containsKey(OUTPUT_CHANNELS);
   }
 
   /** Returns true if the task's reorder buffer holds records. */

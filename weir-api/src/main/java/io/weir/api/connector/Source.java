@@ -69,16 +69,19 @@ public interface Source<T> {
   }
 
   /**
-   * Returns the log time that the records before {@code startOffsets} reach, in any partition:
-   * {@code Long.MIN_VALUE} if there are none, and {@code Long.MAX_VALUE} if it is unknown. Weir
-   * withholds the windows that could contain them. May block.
+   * Returns an upper bound of the times of all records before {@code startOffsets}: {@code
+   * Long.MIN_VALUE} if there are none, and {@code Long.MAX_VALUE} if it is unknown. Weir withholds
+   * the windows that could contain them. May block.
    *
    * @param startOffsets those of {@link #fetchStartRanges}
-   * @param timeFunction null if the log time comes from the log's own timestamps. Otherwise the
-   *     result may be too low by at most the lateness.
+   * @param timeFunction null for the log's own timestamps
+   * @param latenessMillis how far the records that retention has removed can be ahead of the first
+   *     one that it has left
    */
   default long fetchMaxSkippedTime(
-      List<Long> startOffsets, @Nullable ToLongFunction<? super T> timeFunction)
+      List<Long> startOffsets,
+      @Nullable ToLongFunction<? super T> timeFunction,
+      long latenessMillis)
       throws IOException {
     return Long.MAX_VALUE;
   }

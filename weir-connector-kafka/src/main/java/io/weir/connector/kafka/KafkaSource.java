@@ -216,7 +216,9 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
 
   @Override
   public long fetchMaxSkippedTime(
-      List<Long> startOffsets, @Nullable ToLongFunction<? super T> timeFunction)
+      List<Long> startOffsets,
+      @Nullable ToLongFunction<? super T> timeFunction,
+      long latenessMillis)
       throws IOException {
     return queryStart(
         resolver ->
@@ -224,15 +226,17 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
                 startOffsets,
                 timeFunction == null
                     ? null
-                    : (partition, record) -> decodeTime(partition, record, timeFunction)));
+                    : (partition, record) -> decodeTime(partition, record, timeFunction),
+                latenessMillis));
   }
 
-  /** Returns {@link StartResolver#NO_TIME} for a record without a value, or a malformed one. */
+  /** Returns {@link StartResolver#NO_TIME} for a heartbeat, a deletion or a malformed record. */
   private long decodeTime(
       int partition,
       org.apache.kafka.common.record.internal.Record record,
       ToLongFunction<? super T> timeFunction) {
-    if (record.valueSize() <= 0) {
+    if ((!record.hasKey() && record.valueSize() <= 0)
+        || (!record.hasValue() && format.keyDecoder() != null)) {
       return StartResolver.NO_TIME;
     }
     KafkaRecord copy =
@@ -241,7 +245,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
             record.offset(),
             record.timestamp(),
             Utils.toNullableArray(record.key()),
-            Utils.toArray(record.value()),
+            Utils.toNullableArray(record.value()),
             Stream.of(record.headers())
                 .map(header -> new KafkaHeader(header.key(), header.value()))
                 .toList());

@@ -124,7 +124,7 @@ public record PlannedRegions(List<RegionChange> regions, List<String> readParame
                   spec.withParameters(parameters)
                       .withRegion(planned.jobId(), new RegionRole(name, sharedIds)),
                   previous.keepInitialPositions(
-                      SourceStart.adoptStarts(planned.plan(), resolvedPlans, false)),
+                      SourceStart.adoptStarts(planned.plan(), resolvedPlans, false), parameters),
                   previous.findPlan(name)));
         });
     return new PlannedRegions(

@@ -9,7 +9,9 @@ import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.SourceStart;
+import io.weir.protocol.update.RewindRules;
 import io.weir.protocol.update.UpdateCheck;
+import io.weir.protocol.update.UpdateRefusals;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -72,8 +74,13 @@ public final class RegionPlans {
   }
 
   /** See {@link InitialIdentities#keepIdentities} and {@link SourceStart#adoptStarts}. */
-  JobPlan keepInitialPositions(JobPlan plan) {
+  JobPlan keepInitialPositions(JobPlan plan, Map<String, String> parameters) {
     JobPlan result = SourceStart.adoptStarts(plan, new TreeMap<>(deployedPlans).values(), true);
+    var refusals = new UpdateRefusals(parameters);
+    RewindRules.checkAddedWindows(plan, result, deployedPlans.values(), refusals);
+    if (refusals.findMessage() instanceof String message) {
+      throw new RefusalException(message);
+    }
     for (JobPlan deployed : new TreeMap<>(deployedPlans).values()) {
       result = InitialIdentities.keepIdentities(result, deployed);
     }

@@ -22,8 +22,8 @@ import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.update.RewindRules;
-import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
+import io.weir.state.checkpoint.RewindGapCheck;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -164,36 +164,17 @@ public final class JobRewind {
                 .thenApply(_ -> createRecords(outcomes, planned, attempt)));
   }
 
-  /** Refuses to move a partition past records that the job has not read. Blocks. */
+  /** Refuses to skip records that the job has not processed. Blocks. */
   private void checkPositions(List<Outcome> outcomes, PlannedRegions planned) throws IOException {
     var refusals = new UpdateRefusals(spec.parameters());
     for (Outcome outcome : outcomes) {
       String regionName = outcome.region().getRole().name();
       Deployment deployment = Objects.requireNonNull(deployments.get(regionName));
       JobPlan plan = Objects.requireNonNull(planned.findRegion(regionName)).plan();
-      for (JobPlan.Vertex vertex : plan.vertices()) {
-        if (vertex.kind() == JobPlan.VertexKind.SOURCE
-            && !UpdateCheck.UNREAD_RECORDS.isDisabled(spec.parameters(), vertex.id())) {
-          RewindRules.checkUnreadRecords(
-              vertex.id(),
-              plan,
-              deployment.plan(),
-              readOffsets(deployment, outcome, vertex.id()),
-              refusals);
-        }
-      }
+      new RewindGapCheck(store.getObjectStore(), deployment, outcome.base())
+          .checkPlan(plan, refusals);
     }
     throwIfRefused(refusals);
-  }
-
-  private Map<Integer, Long> readOffsets(Deployment deployment, Outcome outcome, String sourceId)
-      throws IOException {
-    Deployment.Base base = outcome.base();
-    return base == null || base.plan().findVertex(sourceId) < 0
-        ? Map.of()
-        : StoredOffsets.readOffsets(
-            new SourceCheckpoint(store.getObjectStore(), deployment.job().id(), base, null),
-            sourceId);
   }
 
   private List<RegionRecord> createRecords(

@@ -3,9 +3,12 @@ package io.weir.protocol.job;
 import io.weir.api.ParameterNames;
 import io.weir.api.Parameters;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The job parameters that Weir itself reads, and the checks of the names that a user gives. */
 public final class RuntimeParameters {
@@ -26,6 +29,12 @@ public final class RuntimeParameters {
 
   /** The lateness under which release 0.1.0 wrote the state, as {@code SOURCE_ID:MILLISECONDS}. */
   public static final String PREVIOUS_LATENESS = "weir.previous-lateness-ms";
+
+  /**
+   * How far a source's timestamps can be ahead of those of its log, as {@code
+   * SOURCE_ID:MILLISECONDS}. A start then bounds the skipped records' times without reading them.
+   */
+  public static final String MAX_SKEW = "weir.max-skew-ms";
 
   /** Lets one change of a job's code take effect at other offsets in each of its regions. */
   public static final String ALLOW_UNEQUAL_OFFSETS = "weir.allow-unequal-offsets";
@@ -97,6 +106,7 @@ public final class RuntimeParameters {
           CHECKPOINT_LOG,
           CONSOLIDATION_INTERVAL,
           LINK_SAVEPOINT,
+          MAX_SKEW,
           MAX_WAITING_BYTES,
           NARROW_PARALLELISM,
           PREVIOUS_LATENESS,
@@ -109,6 +119,7 @@ public final class RuntimeParameters {
           STORE_READ_REQUESTS,
           WRITE_GROUP_MIN_WORKERS);
   private static final int MAX_WARNING_COUNT = 100;
+  private static final Pattern SOURCE_MILLIS_PATTERN = Pattern.compile("([^:]+):(\\d{1,18})");
 
   private RuntimeParameters() {}
 
@@ -149,6 +160,23 @@ public final class RuntimeParameters {
   public static List<String> listResetSinkIds(Map<String, String> jobParameters) {
     String sinkIds = jobParameters.get(RESET_SINKS);
     return sinkIds == null ? List.of() : List.of(sinkIds.split(",", -1));
+  }
+
+  /** Parses the parameter {@code name}, a list of {@code SOURCE_ID:MILLISECONDS}. */
+  public static Map<String, Long> readMillisBySource(
+      Map<String, String> jobParameters, String name) {
+    var millisById = new HashMap<String, Long>();
+    String text = jobParameters.getOrDefault(name, "");
+    for (String entry : text.isEmpty() ? new String[0] : text.split(",", -1)) {
+      Matcher matcher = SOURCE_MILLIS_PATTERN.matcher(entry.strip());
+      if (!matcher.matches()) {
+        throw new IllegalArgumentException(
+            "parameter %s=%s is not a list of SOURCE_ID:MILLISECONDS, separated by commas"
+                .formatted(name, text));
+      }
+      millisById.put(matcher.group(1), Long.parseLong(matcher.group(2)));
+    }
+    return millisById;
   }
 
   public static long readMaxWaitingBytes(Map<String, String> jobParameters) {

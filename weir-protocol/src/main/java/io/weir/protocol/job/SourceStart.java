@@ -88,6 +88,11 @@ public record SourceStart(
     return new SourceStart(position, rewound, offsets, backlogCount, skippedTime, windowIds);
   }
 
+  /** Returns false for the earliest offsets. */
+  public boolean skipsRecords() {
+    return !offsets.isEmpty() && !position.equals("earliest");
+  }
+
   /** Returns one sentence for the user. */
   public String describeStart(String sourceId) {
     if (offsets.isEmpty()) {

@@ -1,6 +1,7 @@
 package io.weir.protocol.update;
 
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.SourceStart;
 import java.util.ArrayList;
@@ -25,20 +26,16 @@ public final class RewindRules {
   }
 
   /**
-   * Checks that the start of {@code sourceId} in {@code plan} is not ahead of the job's position.
+   * Checks that the new {@code start} of {@code sourceId} is not ahead of the job's position.
    *
    * @param storedOffsets by partition; one that it lacks is still at its start in {@code deployed}
    */
   public static void checkUnreadRecords(
       String sourceId,
-      JobPlan plan,
+      SourceStart start,
       JobPlan deployed,
       Map<Integer, Long> storedOffsets,
       UpdateRefusals refusals) {
-    SourceStart start = SourceStart.readFrom(plan, sourceId);
-    if (start == null || start.position().equals("earliest")) {
-      return;
-    }
     long[] firstOffsets = SourceStart.readOffsets(deployed, sourceId, start.offsets().size());
     for (int partition = 0; partition < firstOffsets.length; partition++) {
       long nextOffset = Math.max(0, storedOffsets.getOrDefault(partition, firstOffsets[partition]));
@@ -49,6 +46,38 @@ public final class RewindRules {
             "source %s would move forward from offset=%d to offset=%d in partition=%d, and skip records unless it reads another log: choose an earlier position"
                 .formatted(sourceId, nextOffset, start.offsets().get(partition), partition));
         return;
+      }
+    }
+  }
+
+  /**
+   * Checks an update of a source that has no checkpoint since its start. The planner has treated
+   * the source as a new one, so it has not bounded the skipped times of the start that is kept.
+   *
+   * @param adopted {@code planned} with the starts of {@code deployedPlans}
+   */
+  public static void checkAddedWindows(
+      JobPlan planned,
+      JobPlan adopted,
+      Collection<JobPlan> deployedPlans,
+      UpdateRefusals refusals) {
+    for (OperatorDescription operator : adopted.operators()) {
+      if (operator instanceof OperatorDescription.Keyed window
+          && window.kind() == OperatorDescription.Kind.WINDOW
+          && deployedPlans.stream().allMatch(plan -> plan.findOperator(window.id()) == null)) {
+        for (JobPlan.Vertex source : adopted.vertices()) {
+          if (SourceStart.readFrom(adopted, source.id()) instanceof SourceStart start
+              && start.skipsRecords()
+              && !start.equals(SourceStart.readFrom(planned, source.id()))
+              && window.ports().stream()
+                  .anyMatch(port -> port.upstreamIds().contains(source.id()))) {
+            refusals.addFailure(
+                UpdateCheck.EARLIER_RECORDS,
+                window.id(),
+                "the first results of the new operator %s would lack the records before the start of source %s"
+                    .formatted(window.id(), source.id()));
+          }
+        }
       }
     }
   }

@@ -41,6 +41,9 @@ public enum UpdateCheck {
   /** A rewind moves the source past records that it has not read. */
   UNREAD_RECORDS(ALLOW_PARTIAL_RESULTS, ":forward"),
 
+  /** A rewind drops records in channels that may precede the source's new position. */
+  RECORDS_IN_FLIGHT(ALLOW_PARTIAL_RESULTS, ":in-flight"),
+
   /** The code changes while records wait in the operator that have also passed around it. */
   CHANGED_CODE(ALLOW_PARTIAL_RESULTS, ":code");
 

@@ -77,6 +77,22 @@ public final class Planner {
   public JobPlan createPlan(
       int threadCount, BiFunction<String, String, TransportScope> prepareTransport)
       throws IOException {
+    JobPlan plan =
+        new StartPlanner(graph, job.parameters(), previousPlan, refusals)
+            .addStarts(planGraph(threadCount, prepareTransport));
+    refusals.throwIfRefused();
+    return identifyLogs(plan);
+  }
+
+  /** Plans for tasks that never run. It resolves no start, which can read much of a log. */
+  public JobPlan createWarmUpPlan() throws IOException {
+    return identifyLogs(planGraph(1, (_, _) -> TransportScope.CLUSTER));
+  }
+
+  private JobPlan planGraph(
+      int threadCount, BiFunction<String, String, TransportScope> prepareTransport)
+      throws IOException {
+    var _ = RuntimeParameters.readMillisBySource(job.parameters(), RuntimeParameters.MAX_SKEW);
     var _ = RuntimeParameters.readMaxWaitingBytes(job.parameters());
     var _ = StoreReadLimit.parseLimit(job);
     List<PhysicalGraph> regions = graph.listRegionGraphs();
@@ -124,9 +140,7 @@ public final class Planner {
     if (previousPlan != null) {
       JoinPathRules.checkConsumers(previousPlan, InputCatalog.describeInputs(regions), refusals);
     }
-    plan = new StartPlanner(graph, job.parameters(), previousPlan, refusals).addStarts(plan);
-    refusals.throwIfRefused();
-    return identifyLogs(plan);
+    return plan;
   }
 
   private static List<String> listUntimedSources(List<PhysicalGraph> regions) {

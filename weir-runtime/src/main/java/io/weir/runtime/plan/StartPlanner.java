@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,10 +122,15 @@ final class StartPlanner {
       return NOTHING_SKIPPED;
     }
     EventTime<T> eventTime = read.eventTime();
-    boolean fromValues = eventTime.logTimeFromValues();
+    Long declaredSkew =
+        RuntimeParameters.readMillisBySource(parameters, RuntimeParameters.MAX_SKEW).get(sourceId);
+    boolean readsValues = eventTime.logTimeFromValues() && declaredSkew == null;
     long logTime =
         read.source()
-            .fetchMaxSkippedTime(offsets, fromValues ? eventTime.timestampFunction() : null);
+            .fetchMaxSkippedTime(
+                offsets,
+                readsValues ? eventTime.timestampFunction() : null,
+                eventTime.latenessMillis());
     if (logTime == NOTHING_SKIPPED) {
       return logTime;
     }
@@ -132,8 +138,10 @@ final class StartPlanner {
       refusals.addFailure(
           UpdateCheck.SKIPPED_RECORDS,
           sourceId,
-          "the records before the start of source %s have no decodable time, or one in the future, so the windows that lack them are unknown: choose another start"
-              .formatted(sourceId));
+          (readsValues
+                  ? "the records before the start of source %1$s are too many to read, or one is dated in the future, so the windows that lack them are unknown: declare how far a record's time can be ahead of its timestamp in the log, with --param %2$s=%1$s:MILLISECONDS"
+                  : "a record before the start of source %1$s has an unknown time, or one in the future, so the windows that lack it are unknown: choose another start")
+              .formatted(sourceId, RuntimeParameters.MAX_SKEW));
     }
     listWindowsBehind(sourceId)
         .filter(window -> findMaxMissingTime(window, sourceId) == Times.END)
@@ -145,7 +153,10 @@ final class StartPlanner {
                     "any window of operator %s could lack a session that began before the start of source %s: start at the earliest offset"
                         .formatted(window.name(), sourceId)));
     return Times.addMillis(
-        logTime, fromValues ? eventTime.latenessMillis() : eventTime.maxSkewMillis());
+        logTime,
+        eventTime.logTimeFromValues()
+            ? Objects.requireNonNullElse(declaredSkew, 0L)
+            : eventTime.maxSkewMillis());
   }
 
   private boolean acceptsPartialWindows(String sourceId) {

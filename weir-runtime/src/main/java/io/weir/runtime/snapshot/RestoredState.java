@@ -16,9 +16,6 @@ import java.util.Set;
  * several after a rescaling.
  */
 public final class RestoredState {
-  /** The section with the frames of a task's input channels. */
-  public static final String INPUT_CHANNELS = "inputs";
-
   /** One snapshot's section, with the blobs that its indexes refer to. */
   public record Section<S>(S value, List<Blob> blobs) {}
 
@@ -109,7 +106,7 @@ public final class RestoredState {
   /** Returns a sink's {@code snapshot} without the input that it has not taken yet. */
   public static TaskSnapshot removePendingInput(TaskSnapshot snapshot) {
     var sections = new LinkedHashMap<>(SnapshotSections.decodeSections(snapshot.metadata()));
-    sections.remove(INPUT_CHANNELS);
+    sections.remove(SnapshotSections.INPUT_CHANNELS);
     SnapshotSections.INPUT_BUFFERS.forEach(sections::remove);
     return new TaskSnapshot(
         snapshot.vertexIndex(),

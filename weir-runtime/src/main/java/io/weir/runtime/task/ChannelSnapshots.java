@@ -6,6 +6,7 @@ import io.weir.runtime.channel.ChannelState;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
+import io.weir.state.SnapshotSections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -15,8 +16,8 @@ import java.util.function.BiConsumer;
  * determines.
  */
 final class ChannelSnapshots {
-  static final String INPUTS = RestoredState.INPUT_CHANNELS;
-  static final String OUTPUTS = "outputs";
+  static final String INPUTS = SnapshotSections.INPUT_CHANNELS;
+  static final String OUTPUTS = SnapshotSections.OUTPUT_CHANNELS;
 
   /** The stored form of the channels that are not empty. */
   record State(List<Channel> channels) {}

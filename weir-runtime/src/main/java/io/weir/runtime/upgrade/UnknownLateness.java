@@ -6,11 +6,9 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.OperatorDescription.RemovedSource;
 import io.weir.protocol.job.OperatorDescription.Source;
-import java.util.HashMap;
+import io.weir.protocol.job.RuntimeParameters;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,22 +20,9 @@ import org.jspecify.annotations.Nullable;
  *     partners of an interval join
  */
 public record UnknownLateness(long logTime, long maxClosedTime) {
-  private static final Pattern ENTRY_PATTERN = Pattern.compile("([^:]+):(\\d{1,18})");
-
   /** Returns the earlier lateness that the job's {@code parameters} declare, by source id. */
   public static Map<String, Long> parseDeclarations(Map<String, String> parameters) {
-    var latenessById = new HashMap<String, Long>();
-    String text = parameters.getOrDefault(PREVIOUS_LATENESS, "");
-    for (String entry : text.isEmpty() ? new String[0] : text.split(",", -1)) {
-      Matcher matcher = ENTRY_PATTERN.matcher(entry.strip());
-      if (!matcher.matches()) {
-        throw new IllegalArgumentException(
-            "parameter %s=%s is not a list of SOURCE_ID:MILLISECONDS, separated by commas"
-                .formatted(PREVIOUS_LATENESS, text));
-      }
-      latenessById.put(matcher.group(1), Long.parseLong(matcher.group(2)));
-    }
-    return latenessById;
+    return RuntimeParameters.readMillisBySource(parameters, PREVIOUS_LATENESS);
   }
 
   /** Throws an IllegalArgumentException for a declaration that names no source. */

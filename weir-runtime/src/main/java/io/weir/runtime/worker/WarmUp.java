@@ -6,7 +6,6 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.RegionRole;
-import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.plan.Planner;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
@@ -71,9 +70,7 @@ final class WarmUp {
             job.withRegion(
                 role.isDeclared() ? job.createRegionId(name, 0) : job.getSubmissionId(), role);
         // As a previous plan, that of one region would make the other regions' operators seem new.
-        JobPlan plan =
-            new Planner(services.buildGraph(region), region, null)
-                .createPlan(1, (_, _) -> TransportScope.CLUSTER);
+        JobPlan plan = new Planner(services.buildGraph(region), region, null).createWarmUpPlan();
         if (!name.equals(job.region().name())) {
           createTasks(services, region, plan);
         }

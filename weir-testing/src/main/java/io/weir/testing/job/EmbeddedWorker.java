@@ -23,6 +23,7 @@ import io.weir.protocol.update.RewindRules;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.worker.WorkerRuntime;
+import io.weir.state.checkpoint.RewindGapCheck;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.checkpoint.WaitingRecordCheck;
 import java.io.IOException;
@@ -124,7 +125,7 @@ final class EmbeddedWorker implements CoordinatorClient {
     Deployment.Base base = saved.createBase();
     JobPlan plan = planJob(base.plan());
     UpdateCheck.checkOverrides(spec.parameters(), Map.of(), List.of(base.plan(), plan));
-    checkWaitingRecords(base, plan, saved.hasCodeOf(spec));
+    checkWaitingRecords(base, plan, saved.hasCodeOf(spec)).throwIfRefused();
     // A driver's sinks start without the savepoint's progress.
     var parameters = new HashMap<>(spec.parameters());
     parameters.put(
@@ -141,22 +142,16 @@ final class EmbeddedWorker implements CoordinatorClient {
     UpdateCheck.checkOverrides(
         spec.parameters(), previous.spec.parameters(), List.of(previousPlan, plan));
     Deployment.Base base = previous.alignCheckpoint();
-    try {
-      checkWaitingRecords(
-          base, plan, sameJob && spec.matchesCodeDigest(previous.spec.computeCodeDigest()));
-    } catch (IllegalArgumentException refusal) {
-      previous.runtime.releaseAlignedCheckpoint(
-          spec.id(), previous.getAttempt(), previous.lastRequestId);
-      throw refusal;
-    }
-    previous.stopJob();
+    previous.stopUnlessRefused(
+        checkWaitingRecords(
+            base, plan, sameJob && spec.matchesCodeDigest(previous.spec.computeCodeDigest())));
     deployPlan(plan, base, previous.getAttempt() + 1);
   }
 
   /**
    * Like {@link #replaceWorker}, with the sources at {@code position} and only the sinks' state.
    */
-  void rewindWorker(EmbeddedWorker previous, StartPosition position) {
+  void rewindWorker(EmbeddedWorker previous, StartPosition position) throws IOException {
     JobPlan previousPlan = requireNonNull(previous.deployment).plan();
     var parameters = new HashMap<>(spec.parameters());
     parameters.put(RuntimeParameters.REWIND_POSITION, position.formatText());
@@ -169,8 +164,10 @@ final class EmbeddedWorker implements CoordinatorClient {
         spec.parameters(), previous.spec.parameters(), List.of(previousPlan, plan));
     var refusals = new UpdateRefusals(spec.parameters());
     RewindRules.checkDroppedState(List.of(previousPlan), refusals);
-    refusals.throwIfRefused();
-    deployPlan(plan, previous.stopAtCheckpoint().discardState(), previous.getAttempt() + 1);
+    Deployment.Base base = previous.alignCheckpoint();
+    new RewindGapCheck(store, requireNonNull(previous.deployment), base).checkPlan(plan, refusals);
+    previous.stopUnlessRefused(refusals);
+    deployPlan(plan, base.discardState(), previous.getAttempt() + 1);
   }
 
   JobSpec getSpec() {
@@ -256,7 +253,7 @@ final class EmbeddedWorker implements CoordinatorClient {
     return result.resultNow();
   }
 
-  private void checkWaitingRecords(Deployment.Base base, JobPlan plan, boolean sameCode)
+  private UpdateRefusals checkWaitingRecords(Deployment.Base base, JobPlan plan, boolean sameCode)
       throws IOException {
     var refusals = new UpdateRefusals(spec.parameters());
     for (JobPlan.Vertex vertex : base.plan().vertices()) {
@@ -265,7 +262,16 @@ final class EmbeddedWorker implements CoordinatorClient {
         check.checkBase(store, spec.id(), base, refusals);
       }
     }
-    refusals.throwIfRefused();
+    return refusals;
+  }
+
+  /** Follows {@link #alignCheckpoint}. After a refusal, the job continues. */
+  private void stopUnlessRefused(UpdateRefusals refusals) {
+    if (refusals.findMessage() instanceof String message) {
+      runtime.releaseAlignedCheckpoint(spec.id(), getAttempt(), lastRequestId);
+      throw new IllegalArgumentException(message);
+    }
+    stopJob();
   }
 
   private void deployPlan(JobPlan plan, Deployment.@Nullable Base base, int attempt) {

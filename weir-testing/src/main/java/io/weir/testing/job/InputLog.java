@@ -135,7 +135,9 @@ final class InputLog {
       /** A job starts before its input is piped, so that input stands for the rest of a log. */
       @Override
       public long fetchMaxSkippedTime(
-          List<Long> startOffsets, @Nullable ToLongFunction<? super T> timeFunction) {
+          List<Long> startOffsets,
+          @Nullable ToLongFunction<? super T> timeFunction,
+          long latenessMillis) {
         if (entriesByPartition.values().stream().allMatch(List::isEmpty)) {
           return start instanceof StartPosition.Time(Instant time)
               ? time.toEpochMilli() - 1

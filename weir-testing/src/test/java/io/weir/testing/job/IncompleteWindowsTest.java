@@ -19,6 +19,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that starts inside its log publishes only results that a run over the whole log has. */
 final class IncompleteWindowsTest {
@@ -45,7 +46,10 @@ final class IncompleteWindowsTest {
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TWO_WITH_SESSION")
   void publishesTheWholeResultsAfterARewind(Shape shape) {
     for (int seed = 0; seed < 6; seed++) {
-      Map<String, String> parameters = Map.of("time", seed % 2 == 0 ? "values" : "log");
+      Map<String, String> parameters =
+          seed == 0
+              ? Map.of("weir.max-skew-ms", "input:70")
+              : Map.of("time", seed % 2 == 0 ? "values" : "log");
       List<Result> complete;
       try (var driver = new JobTestDriver(createJob(shape), parameters, Map.of("input", 2))) {
         pipeRecords(driver, seed);
@@ -117,6 +121,40 @@ final class IncompleteWindowsTest {
       driver.finishInput();
 
       assertThat(readResults(driver)).extracting(Result::start).containsExactly(1L, 2L);
+    }
+  }
+
+  /** The first record's value is in the window from 11,000, and 1,600 ahead of the log's time. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "input:1600"})
+  void withholdsTheWindowOfASkippedValueThatIsAheadOfTheLog(String maxSkew) {
+    Map<String, String> parameters = Map.of("weir.max-skew-ms", maxSkew);
+    try (var driver = new JobTestDriver(createJob(Shape.TUMBLING), parameters)) {
+      driver.pipeInputAt("input", 0, 9500, 11_100L);
+      driver.pipeInputAt("input", 0, 11_500, 11_500L);
+      driver.pipeInputAt("input", 0, 12_500, 12_500L);
+      assertThat(readResults(driver)).containsExactly(new Result(11_000, 2));
+
+      driver.rewindJob(START, addDroppedState(Shape.TUMBLING, parameters));
+      driver.finishInput();
+
+      assertThat(readResults(driver)).containsExactly(new Result(12_000, 1));
+    }
+  }
+
+  @Test
+  void refusesARewindPastUnreadRecords() {
+    try (var driver = new JobTestDriver(createJob(Shape.TUMBLING), Map.of())) {
+      driver.pipeInputAt("input", 0, 10_500, 10_500L);
+      var position = StartPosition.atOffsets(Map.of(0, 2L));
+
+      assertThatThrownBy(
+              () -> driver.rewindJob(position, addDroppedState(Shape.TUMBLING, Map.of())))
+          .hasMessageContaining("--allow-partial-results=input:forward");
+
+      driver.pipeInputAt("input", 0, 10_600, 10_600L);
+      driver.finishInput();
+      assertThat(readResults(driver)).containsExactly(new Result(10_000, 2));
     }
   }
 

@@ -8,6 +8,7 @@ import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.SourceReader;
 import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSource;
+import io.weir.state.StoredPositions;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ final class LimitedReaderTest implements LimitedReader.Limits {
       new SourcePartition(
           0,
           new PartitionStart(
-              new SourcePartition.Position(0, SourceReader.EARLIEST_OFFSET, 0, false),
+              new StoredPositions.Position(0, SourceReader.EARLIEST_OFFSET, 0, false),
               "",
               OffsetAdjustment.NONE),
           new JumpSettings(null, 0, 0, 0, 0, null),

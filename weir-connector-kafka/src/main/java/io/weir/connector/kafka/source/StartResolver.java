@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,8 +34,8 @@ public final class StartResolver {
 
   private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
-  /** The offsets next to a start whose records are decoded. */
-  private static final int SAMPLE_OFFSET_COUNT = 1000;
+  /** The stored size of the skipped records that planning reads, which has a timeout of 60 s. */
+  private static final long MAX_SCANNED_BYTES = 128L << 20;
 
   /** A skipped record this far ahead of the clock would withhold every window until its time. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
@@ -83,26 +86,33 @@ public final class StartResolver {
    *     null for the log's timestamps
    */
   public long fetchMaxSkippedTime(
-      List<Long> offsets, @Nullable ToLongBiFunction<Integer, Record> timeFunction)
+      List<Long> offsets,
+      @Nullable ToLongBiFunction<Integer, Record> timeFunction,
+      long latenessMillis)
       throws IOException {
     var skippingOffsets = new HashMap<Integer, Long>();
-    var truncatedOffsets = new HashMap<Integer, Long>();
+    var truncatedPartitions = new TreeSet<Integer>();
     for (int partition = 0; partition < offsets.size(); partition++) {
       long offset = offsets.get(partition);
-      if (offset > getOffset(logStartOffsets, partition)) {
+      long logStartOffset = getOffset(logStartOffsets, partition);
+      if (offset > logStartOffset) {
         skippingOffsets.put(partition, offset);
-      } else if (offset > 0) {
-        truncatedOffsets.put(partition, getOffset(logStartOffsets, partition));
+      }
+      if (logStartOffset > 0) {
+        truncatedPartitions.add(partition);
       }
     }
     long time =
-        Math.max(
-            timeFunction == null
-                ? searchMaxTimestamp(skippingOffsets)
-                : sampleMaxTime(skippingOffsets, timeFunction),
-            sampleFirstTimes(
-                truncatedOffsets,
-                timeFunction == null ? (_, record) -> record.timestamp() : timeFunction));
+        timeFunction == null
+            ? searchMaxTimestamp(skippingOffsets)
+            : scanMaxTime(skippingOffsets, timeFunction);
+    long firstTime =
+        readMaxFirstTime(
+            truncatedPartitions,
+            timeFunction == null ? (_, record) -> record.timestamp() : timeFunction);
+    if (firstTime != NO_TIME) {
+      time = Math.max(time, Math.min(firstTime, UNKNOWN_TIME - latenessMillis) + latenessMillis);
+    }
     return time > Instant.now().plus(MAX_CLOCK_LEAD).toEpochMilli() ? UNKNOWN_TIME : time;
   }
 
@@ -183,69 +193,73 @@ public final class StartResolver {
     return reachedTimestamp < 0 ? NO_TIME : reachedTimestamp;
   }
 
-  /**
-   * Unless a partition's last records are all late, none of its earlier ones is ahead of them by
-   * more than the lateness.
-   */
-  private long sampleMaxTime(
+  /** No index has the times in the values, and any one record can be ahead of all later ones. */
+  private long scanMaxTime(
       Map<Integer, Long> endOffsets, ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
-    var startOffsets = new HashMap<>(endOffsets);
-    startOffsets.replaceAll(
-        (partition, offset) ->
-            Math.max(getOffset(logStartOffsets, partition), offset - SAMPLE_OFFSET_COUNT));
-    Map<Integer, List<Long>> times = readTimes(startOffsets, endOffsets, timeFunction);
-    long maxTime = NO_TIME;
-    for (int partition : endOffsets.keySet()) {
-      boolean complete = getOffset(startOffsets, partition) == 0;
-      maxTime =
-          Math.max(
-              maxTime,
-              times.getOrDefault(partition, List.of()).stream()
-                  .reduce(Math::max)
-                  .orElse(complete ? NO_TIME : UNKNOWN_TIME));
-    }
-    return maxTime;
+    var maxTime = new LongAccumulator(Math::max, NO_TIME);
+    boolean complete =
+        scanTimes(
+            endOffsets,
+            timeFunction,
+            time -> {
+              maxTime.accumulate(time);
+              return true;
+            });
+    return complete ? maxTime.get() : UNKNOWN_TIME;
   }
 
-  /** The first record that retention has left stands for those that it has removed. */
-  private long sampleFirstTimes(
-      Map<Integer, Long> startOffsets, ToLongBiFunction<Integer, Record> timeFunction)
+  /** Returns the largest time that one of the {@code truncatedPartitions} starts with. */
+  private long readMaxFirstTime(
+      Set<Integer> truncatedPartitions, ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
-    var endOffsets = new HashMap<>(startOffsets);
-    endOffsets.replaceAll(
-        (partition, offset) ->
-            Math.min(getOffset(stableOffsets, partition), offset + SAMPLE_OFFSET_COUNT));
-    return readTimes(startOffsets, endOffsets, timeFunction).values().stream()
-        .map(List::getFirst)
-        .reduce(NO_TIME, Math::max);
+    var endOffsets = new HashMap<>(stableOffsets);
+    endOffsets.keySet().retainAll(truncatedPartitions);
+    var maxTime = new LongAccumulator(Math::max, NO_TIME);
+    boolean complete =
+        scanTimes(
+            endOffsets,
+            timeFunction,
+            time -> {
+              maxTime.accumulate(time);
+              return false;
+            });
+    return complete ? maxTime.get() : UNKNOWN_TIME;
   }
 
-  /** Omits the partitions that have no record with a time in their range. */
-  private Map<Integer, List<Long>> readTimes(
-      Map<Integer, Long> startOffsets,
+  /**
+   * Passes each partition's times, from its log start to {@code endOffsets}, until {@code visitor}
+   * returns false. Returns false if it has stopped at {@link #MAX_SCANNED_BYTES}.
+   */
+  private boolean scanTimes(
       Map<Integer, Long> endOffsets,
-      ToLongBiFunction<Integer, Record> timeFunction)
+      ToLongBiFunction<Integer, Record> timeFunction,
+      LongPredicate visitor)
       throws IOException {
-    var times = new HashMap<Integer, List<Long>>();
+    var startOffsets = new HashMap<>(logStartOffsets);
+    startOffsets.keySet().retainAll(endOffsets.keySet());
+    var byteCount = new AtomicLong();
     scanner.scanBatches(
         startOffsets,
         endOffsets,
         (partition, batch) -> {
-          if (!batch.isControlBatch()) {
-            for (Record record : batch) {
-              boolean inRange =
-                  record.offset() >= getOffset(startOffsets, partition)
-                      && record.offset() < getOffset(endOffsets, partition);
-              long time = inRange ? timeFunction.applyAsLong(partition, record) : NO_TIME;
-              if (time != NO_TIME) {
-                times.computeIfAbsent(partition, _ -> new ArrayList<>()).add(time);
-              }
+          if (byteCount.get() > MAX_SCANNED_BYTES) {
+            return false;
+          }
+          for (Record record : batch) {
+            boolean included =
+                !batch.isControlBatch()
+                    && record.offset() >= getOffset(startOffsets, partition)
+                    && record.offset() < getOffset(endOffsets, partition);
+            long time = included ? timeFunction.applyAsLong(partition, record) : NO_TIME;
+            if (time != NO_TIME && !visitor.test(time)) {
+              return false;
             }
           }
+          byteCount.addAndGet(batch.sizeInBytes());
           return true;
         });
-    return times;
+    return byteCount.get() <= MAX_SCANNED_BYTES;
   }
 
   private static long getOffset(Map<Integer, Long> offsets, int partition) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.io.MalformedRecordException;
+import io.weir.connector.kafka.KafkaRecord;
 import io.weir.connector.kafka.KafkaSource;
 import io.weir.connector.kafka.SharedBroker;
 import io.weir.connector.kafka.TestKafka;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -84,17 +86,60 @@ final class StartPositionTest {
 
   @Test
   void findsTheLatestSkippedTime() throws IOException {
-    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 0L), null)).isEqualTo(Long.MIN_VALUE);
-    assertThat(source.fetchMaxSkippedTime(List.of(1L, 1L, 0L), null)).isEqualTo(1500);
-    assertThat(source.fetchMaxSkippedTime(List.of(3L, 2L, 0L), null)).isEqualTo(4000);
-    assertThat(source.fetchMaxSkippedTime(List.of(3L, 2L, 0L), time -> -time)).isEqualTo(-1000);
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 0L), null, 0)).isEqualTo(Long.MIN_VALUE);
+    assertThat(source.fetchMaxSkippedTime(List.of(1L, 1L, 0L), null, 0)).isEqualTo(1500);
+    assertThat(source.fetchMaxSkippedTime(List.of(3L, 2L, 0L), null, 0)).isEqualTo(4000);
+    assertThat(source.fetchMaxSkippedTime(List.of(3L, 2L, 0L), time -> -time, 0)).isEqualTo(-1000);
 
     kafka.deleteRecords(topic, 1, 1);
-    assertThat(source.fetchMaxSkippedTime(List.of(0L, 1L, 0L), null)).isEqualTo(2500);
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 1L, 0L), null, 0)).isEqualTo(2500);
 
     appendRecords(2, Instant.now().plus(Duration.ofMinutes(1)).toEpochMilli());
-    assertThat(source.fetchMaxSkippedTime(List.of(0L, 1L, 1L), time -> time * 2))
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 1L, 1L), time -> time * 2, 0))
         .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void findsATimeThatIsAheadOfManyLaterRecords() throws IOException {
+    appendRecords(2, 90_000);
+    appendRecords(2, LongStream.range(0, 1500).toArray());
+
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 1501L), time -> time, 10))
+        .isEqualTo(90_000);
+  }
+
+  @Test
+  void boundsRemovedRecordsByTheFirstRetainedOneAndTheLateness() throws IOException {
+    kafka.deleteRecords(topic, 0, 2);
+
+    assertThat(source.fetchMaxSkippedTime(List.of(2L, 0L, 0L), null, 2000)).isEqualTo(4000);
+    assertThat(source.fetchMaxSkippedTime(List.of(3L, 0L, 0L), time -> time, 2000)).isEqualTo(4000);
+  }
+
+  @Test
+  void includesTheTombstonesThatARecordDecoderSees() throws IOException {
+    try (var producer = kafka.createProducer(Map.of())) {
+      var _ = producer.send(new ProducerRecord<String, String>(topic, 2, 7000L, "key", null));
+    }
+    var records =
+        KafkaSource.ofRecords(
+            kafka.createSettings(Map.of()), topic, Long.class, KafkaRecord::getTimestamp);
+
+    assertThat(records.fetchMaxSkippedTime(List.of(0L, 0L, 1L), time -> time, 0)).isEqualTo(7000);
+  }
+
+  @Test
+  void knowsNoBoundIfTheSkippedValuesExceedTheScanLimit() throws IOException {
+    String value = "0".repeat(1_000_000);
+    try (var producer = kafka.createProducer(Map.of("compression.type", "none"))) {
+      for (int index = 0; index < 140; index++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, value));
+      }
+    }
+    List<Long> offsets = List.of(0L, 0L, 140L);
+
+    assertThat(source.fetchMaxSkippedTime(offsets, time -> time, 0)).isEqualTo(Long.MAX_VALUE);
+    assertThat(source.fetchMaxSkippedTime(offsets, null, 0)).isEqualTo(7000);
   }
 
   private List<Long> resolveOffsets(String position) throws IOException {

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.source;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.StoredPositions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,14 +24,14 @@ record ImposedTimes(Map<Integer, Long> timeByPartition) {
    */
   static void restoreTimes(
       RestoredState restored,
-      Map<Integer, SourcePartition.Position> storedPositions,
+      Map<Integer, StoredPositions.Position> storedPositions,
       List<SourcePartition> partitions) {
     var times = new TreeMap<Integer, Long>();
     restored
         .readSections(SECTION, ImposedTimes.class)
         .forEach(section -> times.putAll(section.value().timeByPartition()));
     for (SourcePartition partition : partitions) {
-      SourcePartition.Position stored = storedPositions.get(partition.index);
+      StoredPositions.Position stored = storedPositions.get(partition.index);
       if (stored != null
           && stored.logTime() == partition.logTime
           && stored.nextOffset() <= partition.nextOffset) {

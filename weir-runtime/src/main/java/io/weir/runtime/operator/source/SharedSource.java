@@ -10,6 +10,7 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.StoredPositions;
 import io.weir.state.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,9 +72,9 @@ public final class SharedSource implements LimitedReader.Limits {
     Map<Integer, Long> heldOffsets = StoredTimeJumps.readFirstHeldOffsets(state);
 
     var result = new ArrayList<SharedPosition>();
-    SourcePositions.State source =
-        state.readSections(SourcePositions.SECTION, SourcePositions.State.class).getFirst().value();
-    for (SourcePartition.Position position : source.positions()) {
+    StoredPositions source =
+        state.readSections(StoredPositions.SECTION, StoredPositions.class).getFirst().value();
+    for (StoredPositions.Position position : source.positions()) {
       Start start =
           starts.getOrDefault(
               position.partition(), new Start(position.partition(), Times.UNKNOWN, true));

@@ -4,6 +4,7 @@ import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceRecord;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
+import io.weir.state.StoredPositions.Position;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,9 +13,6 @@ import java.util.concurrent.TimeUnit;
 /** The read position and log time of one partition. */
 final class SourcePartition {
   static final long MAX_LOG_TIME = 1L << 62;
-
-  /** The stored form. */
-  record Position(int partition, long nextOffset, long logTime, boolean finished) {}
 
   final int index;
   final int origin;

@@ -12,6 +12,7 @@ import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.StoredPositions;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -29,16 +30,8 @@ import org.jspecify.annotations.Nullable;
  * and acknowledges them after commits.
  */
 final class SourcePositions {
-  static final String SECTION = "source";
-
-  /**
-   * The stored form. {@code time} is where the log time of a partition that is discovered later
-   * starts.
-   */
-  record State(long time, List<SourcePartition.Position> positions) {}
-
   private record PendingSnapshot(
-      List<SourcePartition.Position> positions, Runnable commitCallback) {}
+      List<StoredPositions.Position> positions, Runnable commitCallback) {}
 
   private final OperatorContext context;
   private final SourceReader<Object> reader;
@@ -74,7 +67,7 @@ final class SourcePositions {
   }
 
   private long readStartTime() {
-    long time = readStates().stream().mapToLong(State::time).min().orElse(Times.UNKNOWN);
+    long time = readStates().stream().mapToLong(StoredPositions::time).min().orElse(Times.UNKNOWN);
     return time == Times.END ? time : TimeResets.findForSource(context).limitWatermark(time);
   }
 
@@ -82,7 +75,7 @@ final class SourcePositions {
   long restorePartitions(Source<?> source, HeldRecords heldRecords) {
     long time = readStartTime();
     addedIdentity = source.createStartIdentity(0);
-    var positions = new HashMap<Integer, SourcePartition.Position>();
+    var positions = new HashMap<Integer, StoredPositions.Position>();
     readStates()
         .forEach(
             state ->
@@ -101,7 +94,7 @@ final class SourcePositions {
             context.deployment().plan(), context.vertex().id(), repairs.getPartitionCount());
     IntFunction<PartitionStart> startFunction =
         index -> {
-          SourcePartition.Position position =
+          StoredPositions.Position position =
               positions.getOrDefault(index, createFirstPosition(index, startOffsets[index], time));
           String identity =
               logIdentities.getOrDefault(
@@ -205,8 +198,9 @@ final class SourcePositions {
   }
 
   void writeSnapshot(SnapshotWriter snapshot, long time) {
-    List<SourcePartition.Position> positions = getPositions();
-    snapshot.putSection(SECTION, State.class, new State(time, positions));
+    List<StoredPositions.Position> positions = getPositions();
+    snapshot.putSection(
+        StoredPositions.SECTION, StoredPositions.class, new StoredPositions(time, positions));
     OffsetAdjustment.writeAdjustments(partitions, snapshot);
     FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);
@@ -236,8 +230,8 @@ final class SourcePositions {
     }
   }
 
-  private List<State> readStates() {
-    return context.restored().readSections(SECTION, State.class).stream()
+  private List<StoredPositions> readStates() {
+    return context.restored().readSections(StoredPositions.SECTION, StoredPositions.class).stream()
         .map(RestoredState.Section::value)
         .toList();
   }
@@ -248,9 +242,9 @@ final class SourcePositions {
         InitialIdentities.readIdentity(context.vertex(), partition), "");
   }
 
-  private static SourcePartition.Position createFirstPosition(
+  private static StoredPositions.Position createFirstPosition(
       int partition, long offset, long time) {
-    return new SourcePartition.Position(partition, offset, time, time == Times.END);
+    return new StoredPositions.Position(partition, offset, time, time == Times.END);
   }
 
   private void addPartitions(int partitionCount, IntFunction<PartitionStart> startFunction) {
@@ -280,11 +274,11 @@ final class SourcePositions {
     }
   }
 
-  private List<SourcePartition.Position> getPositions() {
+  private List<StoredPositions.Position> getPositions() {
     return partitions.stream().map(SourcePartition::getPosition).toList();
   }
 
-  private void acknowledgePositions(List<SourcePartition.Position> positions) {
+  private void acknowledgePositions(List<StoredPositions.Position> positions) {
     var offsets = new TreeMap<Integer, Long>();
     positions.stream()
         .filter(position -> position.nextOffset() >= 0)

@@ -8,6 +8,7 @@ import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.snapshot.RestoredState;
+import io.weir.state.StoredPositions;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class UnresetTimes {
       for (TaskSnapshot snapshot : storage.readCheckpoint(base.checkpointId(), objectIndex)) {
         String id = base.plan().vertices().get(snapshot.vertexIndex()).id();
         new RestoredState(List.of(snapshot), false)
-            .readSections(SourcePositions.SECTION, SourcePositions.State.class).stream()
+            .readSections(StoredPositions.SECTION, StoredPositions.class).stream()
                 .flatMap(section -> section.value().positions().stream())
                 .filter(position -> !isReset(deployment, id, position.partition()))
                 .forEach(

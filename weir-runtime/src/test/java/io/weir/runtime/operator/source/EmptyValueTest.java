@@ -14,6 +14,7 @@ import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.task.TaskSetup;
+import io.weir.state.StoredPositions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ final class EmptyValueTest {
             _ -> {});
     SourceEmitter emitter = SourceEmitter.createEmitter(setup);
     var start =
-        new PartitionStart(new SourcePartition.Position(0, 0, 0, false), "", OffsetAdjustment.NONE);
+        new PartitionStart(new StoredPositions.Position(0, 0, 0, false), "", OffsetAdjustment.NONE);
     var partition =
         new SourcePartition(
             1, start, JumpSettings.deriveSettings(setup, emitter::emitHeldRecord), 0);

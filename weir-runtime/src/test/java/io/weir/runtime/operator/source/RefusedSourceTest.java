@@ -14,6 +14,7 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.StoredPositions;
 import io.weir.state.checkpoint.JobStorage;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +48,9 @@ final class RefusedSourceTest {
     var graph = new PhysicalGraph(TestTasks.createKeyedJob(), Map.of());
     var earlier = new SnapshotWriter(1, storage);
     earlier.putSection(
-        SourcePositions.SECTION,
-        SourcePositions.State.class,
-        new SourcePositions.State(0, List.of(new SourcePartition.Position(0, 5, 0, false))));
+        StoredPositions.SECTION,
+        StoredPositions.class,
+        new StoredPositions(0, List.of(new StoredPositions.Position(0, 5, 0, false))));
     return new SourceSetup(
         TestTasks.createContext(
             restoreSnapshot(earlier),

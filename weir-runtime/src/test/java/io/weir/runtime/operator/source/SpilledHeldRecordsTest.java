@@ -19,6 +19,7 @@ import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
+import io.weir.state.StoredPositions;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import java.lang.reflect.InvocationHandler;
@@ -51,7 +52,7 @@ final class SpilledHeldRecordsTest {
     var settings = JumpSettings.deriveSettings(setup, emitter::emitHeldRecord);
     List<SourcePartition> partitions =
         IntStream.range(0, partitionCount)
-            .mapToObj(index -> new SourcePartition.Position(index, 0, 0, false))
+            .mapToObj(index -> new StoredPositions.Position(index, 0, 0, false))
             .map(position -> new PartitionStart(position, "", OffsetAdjustment.NONE))
             .map(start -> new SourcePartition(1, start, settings, 0))
             .toList();
@@ -119,7 +120,7 @@ final class SpilledHeldRecordsTest {
         new SourcePartition(
             1,
             new PartitionStart(
-                new SourcePartition.Position(0, 0, logTime, false), "", OffsetAdjustment.NONE),
+                new StoredPositions.Position(0, 0, logTime, false), "", OffsetAdjustment.NONE),
             JumpSettings.deriveSettings(setup, emitter::emitHeldRecord),
             0);
     var record = new SourceRecord();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.runtime.plan.SourceAlignment;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.record.Times;
+import io.weir.state.StoredPositions;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +19,7 @@ final class TimeJumpFilterTest {
       new SourcePartition(
               1,
               new PartitionStart(
-                  new SourcePartition.Position(0, 0, Times.UNKNOWN, false),
+                  new StoredPositions.Position(0, 0, Times.UNKNOWN, false),
                   "",
                   OffsetAdjustment.NONE),
               new JumpSettings(

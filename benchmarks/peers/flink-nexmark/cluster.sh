@@ -6,7 +6,7 @@ flink_pids=()
 flink_java=("$JAVA_HOME/bin/java" -XX:+UseCompactObjectHeaders -Djava.net.preferIPv4Stack=true "-Djava.io.tmpdir=$flink_directory"
   --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/sun.net.util=ALL-UNNAMED
   --add-opens=java.base/{java.lang,java.lang.reflect,java.net,java.io,java.nio,sun.nio.ch,java.time,java.util,java.util.concurrent,java.util.concurrent.atomic}=ALL-UNNAMED
-  -cp "$flink_directory/target/nexmark-flink.jar:$flink_directory/target/lib/*")
+  -cp "$flink_module_directory/target/nexmark-flink.jar:$flink_module_directory/target/lib/*")
 
 write_flink_configuration() {
   cat >"$flink_directory/config.yaml" <<EOF

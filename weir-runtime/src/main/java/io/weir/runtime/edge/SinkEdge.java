@@ -130,9 +130,13 @@ final class SinkEdge extends OutputEdge {
     if (carriesStamps || setup.graph().needsReordering(setup.getEdge().consumer())) {
       return Mode.RECORDS_WITH_HEADERS;
     }
-    // A source's partitions limit its parallelism, so it leaves the packing to the shards.
-    return setup.context().vertex().kind() == JobPlan.VertexKind.KEYED
-            && maxInputBytes >= MIN_CHUNK_INPUT_BYTES
+    // A source leaves the packing to more numerous shards. In a declared region, it sends at once.
+    JobPlan.Vertex vertex = setup.context().vertex();
+    boolean packs =
+        vertex.kind() == JobPlan.VertexKind.KEYED
+            || (vertex.parallelism() >= channels.length
+                && !setup.context().deployment().job().region().isDeclared());
+    return packs && maxInputBytes >= MIN_CHUNK_INPUT_BYTES
         ? Mode.CHUNKS_OR_BARE_RECORDS
         : Mode.BARE_RECORDS;
   }

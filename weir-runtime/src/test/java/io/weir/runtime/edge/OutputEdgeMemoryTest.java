@@ -82,6 +82,18 @@ final class OutputEdgeMemoryTest {
   }
 
   @Test
+  void packsTheRecordsOfASourceWithAsManyTasksAsShards() {
+    Job job =
+        (graph, _) -> graph.readFrom("source", TestTasks.createSource()).writeTo("sink", createSink());
+    OutputEdge edge = createEdge(job, 0, MEMORY_BYTES);
+
+    edge.accept("x".repeat(4096));
+    edge.prepareSnapshot(false);
+
+    assertThat(bufferLengths).hasSize(1);
+  }
+
+  @Test
   void countsBufferedSinkRecordsAsOutput() {
     OutputEdge edge = createEdge(SINK_EDGE);
     long initialBytes = edge.estimateOutputBytes();
@@ -98,9 +110,13 @@ final class OutputEdgeMemoryTest {
   }
 
   private OutputEdge createEdge(int edgeIndex, int memoryBytes) {
+    return createEdge(createJob(), edgeIndex, memoryBytes);
+  }
+
+  private static OutputEdge createEdge(Job job, int edgeIndex, int memoryBytes) {
     Scheduler scheduler = createStub(Scheduler.class, Map.of("getNanoTime", 0L));
     return OutputEdge.createEdge(
-        TestTasks.createSetup(createJob(), edgeIndex, null, scheduler, memoryBytes)
+        TestTasks.createSetup(job, edgeIndex, null, scheduler, memoryBytes)
             .createEdgeSetup(edgeIndex),
         createStub(OutputEdge.ProgressSource.class, Map.of("getTime", 0L)));
   }

@@ -67,6 +67,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Alert delay](alert-delay.md)
 - [Readings per CPU-second](efficiency.md)
 - [The output of a window close](window-close.md)
+- [The CPU time of a window close](close-cost.md)
+- [A cold worker](cold-start.md)
 - [Compact batches](compact-batches.md)
 - [The shuffle into windows](deferred-frames.md)
 - [Flow control and the cost of shm](transports.md)

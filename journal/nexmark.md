@@ -112,3 +112,26 @@ Moving the null check of a decoded value, and a `dontinline` command for `filter
 
 On an idle machine, the warm ratios went from between 0.73 and 1.05 to between 0.83 and 1.17. Generator q4 is the lowest. From the workers' start through four short runs, it has 18% more samples than 0.1.0:
 11 points are compilation, about 4 frame compression and 2 delta packing. Compression stays on between host labels of one machine, since without it only a local cluster would gain, and would no longer model separate hosts.
+
+## Packing in the source
+
+Kafka q0 and q1 were the furthest below 0.1.0, by a quarter. Million events per CPU-second in three warm runs of 10 million events, with both builds at the same time on separate cores of one machine:
+
+| query | 0.1.0 | before this change |
+| --- | --- | --- |
+| q0 | 0.59, 0.64, 0.74 | 0.42, 0.48, 0.56 |
+| q1 | 0.70, 0.70, 0.66 | 0.54, 0.52, 0.52 |
+| q4 | 0.85, 0.92, 0.93 | 0.80, 0.87, 0.89 |
+| q5 | 1.13, 1.14, 1.31 | 1.09, 1.42, 1.16 |
+| q7 | 2.15, 1.94, 1.96 | 1.84, 1.88, 2.01 |
+| q11 | 1.55, 1.39, 1.40 | 1.32, 1.46, 1.40 |
+
+zstd took 17% of a profile of q0, and was the first suspect. But a source sent its records unpacked, so they were also copied into frames, compressed for the network and decompressed.
+A source now packs them if it has as many tasks as the sink has shards. CPU seconds for 6 million events of q0, in alternating warm runs on a busy machine:
+
+| output | packed by the shards | by the source |
+| --- | --- | --- |
+| zstd | 10.0, 8.3, 9.9 | 7.3, 8.9, 5.8 |
+| LZ4 | 10.6, 8.2, 9.8 | 7.8, 8.6, 6.3 |
+
+The ranges overlap. LZ4 gains nothing, so the benchmark keeps the default. Sources in a declared region still send at once, since records that wait for the marker can lack credit then, and miss that checkpoint.

@@ -84,7 +84,8 @@ final class OutputEdgeMemoryTest {
   @Test
   void packsTheRecordsOfASourceWithAsManyTasksAsShards() {
     Job job =
-        (graph, _) -> graph.readFrom("source", TestTasks.createSource()).writeTo("sink", createSink());
+        (graph, _) ->
+            graph.readFrom("source", TestTasks.createSource()).writeTo("sink", createSink());
     OutputEdge edge = createEdge(job, 0, MEMORY_BYTES);
 
     edge.accept("x".repeat(4096));

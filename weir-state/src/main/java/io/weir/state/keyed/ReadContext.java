@@ -16,7 +16,7 @@ import org.agrona.collections.IntArrayList;
 /** The buffers and downloads that the reads of one store's namespaces share. */
 final class ReadContext {
   /** A scan holds a segment of each run on the heap, so only recent namespaces keep readers. */
-  private static final int READING_NAMESPACES_PER_TABLE = 3;
+  private static final int READING_NAMESPACES_PER_TABLE = StateTable.MAX_REQUESTED_NAMESPACES;
 
   final PendingReads prefetches = new PendingReads();
   final PendingReads readAheads = new PendingReads();

@@ -15,6 +15,9 @@ public interface StateTable {
   /** The result of {@link #findNamespace} when there is none. Not a valid namespace. */
   long NO_NAMESPACE = Long.MAX_VALUE;
 
+  /** The most namespaces whose downloads a caller may wait for together. */
+  int MAX_REQUESTED_NAMESPACES = 3;
+
   /**
    * Hints that keys with the first {@code count} of these hashes are about to be read. Returns
    * false if that has started downloads: the caller should then yield, and repeat the call once

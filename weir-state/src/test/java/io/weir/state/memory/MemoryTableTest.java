@@ -1,5 +1,9 @@
 package io.weir.state.memory;
 
+import io.weir.api.io.ByteWriter;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.state.StateKey;
@@ -32,6 +36,29 @@ final class MemoryTableTest {
 
     removed.forEach(hash -> insertKey(table, hash));
     checkEntries(table, hashes);
+    table.releaseTable();
+    assertThat(memory.getUsedBytes()).isZero();
+  }
+
+  /** The pages of these values are below, at and above the size of a mapping. */
+  @Test
+  void keepsValuesOfAboutAPageBetweenSmallOnes() {
+    var memory = new NativeMemory(Long.MAX_VALUE);
+    var table = new MemoryTable(memory);
+    var random = new Random(1);
+    var values = new ArrayList<byte[]>();
+    for (int index = 0; index < 80; index++) {
+      var value = new byte[index % 2 == 0 ? 3 : NativeAllocator.HUGE_PAGE_BYTES - 308 + 4 * index];
+      random.nextBytes(value);
+      values.add(value);
+      StateKey key = createKey((long) index << 40);
+      table.writeEntry(table.findEntry(key), key, Entry.PUT, 0, value, 0, value.length);
+    }
+    for (int index = 0; index < values.size(); index++) {
+      var value = new ByteWriter();
+      NativeEntry.copyValue(table.findEntry(createKey((long) index << 40)), value);
+      assertThat(Arrays.mismatch(value.toByteArray(), values.get(index))).isEqualTo(-1);
+    }
     table.releaseTable();
     assertThat(memory.getUsedBytes()).isZero();
   }

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.window;
 
+import io.weir.state.keyed.StateTable;
 import io.weir.runtime.record.RecordBatch;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.keyed.EntryBatch;
@@ -24,6 +25,7 @@ final class PaneBatch {
   /** The index in {@code records} of each entry. */
   private final int[] recordIndexes = new int[CAPACITY];
 
+  private byte[] array = NO_BYTES;
   private int recordCount;
   private int groupCount;
   private long remainingBits;
@@ -35,15 +37,25 @@ final class PaneBatch {
   /** Loads the next records of {@code cursor}, without advancing it. */
   void peekRecords(RecordCursor cursor) {
     recordCount = cursor.peekBatch(records);
+    array = cursor.getArray();
     for (int index = 0; index < recordCount; index++) {
       panes[index] = assigner.findPane(records.timestamps[index]);
     }
-    remainingBits = recordCount == 0 ? 0 : -1L >>> (CAPACITY - recordCount);
-    groupCount = 0;
+    rewindGroups();
+  }
+
+  /** Calls {@link StateTable#requestEntries} for the first groups, and returns true if all do. */
+  boolean requestEntries(StateTable table) {
+    boolean ready = true;
+    while (groupCount < StateTable.MAX_REQUESTED_NAMESPACES && selectGroup()) {
+      ready &= table.requestEntries(getPane(), entries.hashes, entries.getCount());
+    }
+    rewindGroups();
+    return ready;
   }
 
   /** Moves to the next group, if there is one. */
-  boolean selectGroup(RecordCursor cursor) {
+  boolean selectGroup() {
     if (remainingBits == 0) {
       return false;
     }
@@ -65,7 +77,7 @@ final class PaneBatch {
           records.valueStarts[index],
           records.valueEnds[index]);
     }
-    entries.startBatch(cursor.getArray(), count);
+    entries.startBatch(array, count);
     return true;
   }
 
@@ -90,6 +102,12 @@ final class PaneBatch {
   }
 
   void releaseArray() {
+    array = NO_BYTES;
     entries.startBatch(NO_BYTES, 0);
+  }
+
+  private void rewindGroups() {
+    remainingBits = recordCount == 0 ? 0 : -1L >>> (CAPACITY - recordCount);
+    groupCount = 0;
   }
 }

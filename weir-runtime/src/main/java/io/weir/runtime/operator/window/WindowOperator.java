@@ -12,7 +12,6 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import io.weir.state.keyed.EntryBatch;
 import io.weir.state.keyed.StateTable;
 import java.util.List;
 
@@ -74,22 +73,17 @@ final class WindowOperator implements Operator {
   @Override
   public void processRecords(int port, RecordCursor cursor) {
     batch.peekRecords(cursor);
-    if (!batch.selectGroup(cursor)) {
-      return;
-    }
-    EntryBatch entries = batch.entries;
-    if (!tables[port].unpacked.requestEntries(
-        batch.getPane(), entries.hashes, entries.getCount())) {
+    if (!batch.requestEntries(tables[port].unpacked)) {
       batch.releaseArray();
       return;
     }
     try {
-      do {
+      while (batch.selectGroup()) {
         panes.storeRecords(port, batch);
         if (batch.getPane() < firstPane) {
           findNextWindow();
         }
-      } while (batch.selectGroup(cursor));
+      }
     } catch (Throwable failure) {
       batch.skipToFailure(cursor);
       throw failure;

@@ -67,12 +67,19 @@ public final class MemoryTable {
     for (int position = 0; position < count; position++) {
       sum += index.loadSlots(getPrefix(hashes[position]));
     }
+    var addresses = new long[count];
+    int addressCount = 0;
     for (int position = 0; position < count; position++) {
       long prefix = getPrefix(hashes[position]);
       long word = index.getWord(index.findSlot(prefix));
-      candidates[position] = index.getPrefix(word) == prefix ? getAddress(word) : NO_ENTRY;
+      long address = NO_ENTRY;
+      if (index.getPrefix(word) == prefix) {
+        address = getAddress(word);
+        addresses[addressCount++] = address;
+      }
+      candidates[position] = address;
     }
-    loadEntries(candidates, 0, count);
+    loadEntries(addresses, 0, addressCount);
     loadedSum += sum;
   }
 
@@ -193,12 +200,10 @@ public final class MemoryTable {
     long sum = 0;
     for (int position = start; position < end; position++) {
       long address = addresses[position];
-      if (address != NO_ENTRY) {
-        sum +=
-            NativeMemory.getByte(address)
-                + NativeMemory.getByte(address + middle)
-                + NativeMemory.getByte(address + last);
-      }
+      sum +=
+          NativeMemory.getByte(address)
+              + NativeMemory.getByte(address + middle)
+              + NativeMemory.getByte(address + last);
     }
     loadedSum = sum;
   }

@@ -1,16 +1,16 @@
 package io.weir.state.memory;
 
-import io.weir.api.io.ByteWriter;
-import java.util.Arrays;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,9 +1,9 @@
 package io.weir.runtime.operator.window;
 
-import io.weir.state.keyed.StateTable;
 import io.weir.runtime.record.RecordBatch;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.keyed.EntryBatch;
+import io.weir.state.keyed.StateTable;
 
 /** Divides a batch of records into groups of one pane, and keeps the order within each pane. */
 final class PaneBatch {

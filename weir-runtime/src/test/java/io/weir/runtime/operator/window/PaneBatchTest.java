@@ -27,7 +27,9 @@ final class PaneBatchTest {
     for (int seed = 0; seed < 300; seed++) {
       var random = new Random(seed * 7919L);
       long[] timestamps =
-          random.longs(random.nextInt(200), -50, 1 + random.nextInt(1 << random.nextInt(13))).toArray();
+          random
+              .longs(random.nextInt(200), -50, 1 + random.nextInt(1 << random.nextInt(13)))
+              .toArray();
       var expected = new HashMap<Long, List<Integer>>();
       for (int index = 0; index < timestamps.length; index++) {
         addIndex(expected, Math.floorDiv(timestamps[index], PANE_MILLIS) * PANE_MILLIS, index);

@@ -37,6 +37,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## State and memory
 
 - [Keyed state](state-backend.md)
+- [Compact entries, merged in place](window-table.md)
 - [Deltas at long checkpoint intervals](state-deltas.md)
 - [The cold tier](cold-tier.md)
 - [The S3 store](s3-store.md)

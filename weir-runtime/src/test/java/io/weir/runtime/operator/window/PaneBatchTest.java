@@ -55,8 +55,10 @@ final class PaneBatchTest {
   void reportsAFailureAtTheOffsetOfTheCurrentEntry() {
     wrapRecords(0, 100, 0, 100, 0);
     batch.peekRecords(cursor);
-    assertThat(batch.selectGroup() && batch.selectGroup()).isTrue();
-    assertThat(batch.entries.advance() && batch.entries.advance()).isTrue();
+    assertThat(batch.selectGroup()).isTrue();
+    assertThat(batch.selectGroup()).isTrue();
+    assertThat(batch.entries.advance()).isTrue();
+    assertThat(batch.entries.advance()).isTrue();
     batch.skipToFailure(cursor);
     assertThat(current.offset).isEqualTo(3);
   }

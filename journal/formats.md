@@ -26,7 +26,8 @@ A recovery finds a transaction through the broker's time index, which would pass
 | throw, and repeat the record | The runtime has already moved its position, and the same exception from a function behind the source would repeat output. |
 | **ask before each record** | One comparison of five bytes. The position and the log identity stay at the record before. |
 
-An id that the registry does not know is a reject, since one stray record with a leading zero byte would otherwise stop the job. It is asked for twice, since a replica can lag.
+An id that the registry does not know was first a reject after two answers a second apart, so that a stray record with a leading zero byte could not stop the job. A replica that lagged longer then turned valid records into rejects.
+No delay separates the two cases, so the task waits, and the user declares the invalid ids. Rejects then depend on the log and the parameters alone.
 Schemas are cached by decoder and not by worker: a registry that is recreated at the same address gives its ids to other schemas. Only the generated code is shared, by the schema's text.
 
 An encoder cannot wait. So the planner registers its schema and the job stores the id, which also refuses an incompatible schema before the job changes.
@@ -43,6 +44,8 @@ The gains of those two were not measured separately.
 | the grid job's worker, CPU seconds | 13.05, 13.81, 13.31 | 10.90, 11.83, 11.15 |
 
 With 200,000 readings the JIT compiler dominates, and the ranges overlap.
+
+Message indexes first skipped the entry types of map fields, which a `.proto` file lacks. Confluent's `ProtobufSchema.toMessageIndexes` counts them for a schema that was registered from a descriptor, and its registry appends them after the declared types for one that was registered as text. So the position in the serialized descriptor is right in both cases.
 
 Protobuf uses the job's generated classes and a conversion function. A mapping to records by name would break Protobuf's own rule that a field may be renamed.
 Its module is not on the workers' class path, since generated code must meet the `protobuf-java` that the job's JAR brings.

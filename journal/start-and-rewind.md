@@ -25,7 +25,10 @@ Replaying them whole would need two positions in one source, since the other con
 | the first record after the start | It does not exist for `latest`, and under disorder it is no upper bound. |
 | `ListOffsets` for the largest timestamp | It covers the whole log, and not a prefix. |
 | **a binary search with `ListOffsets` by timestamp** | Exact for the log's own timestamps, in 62 requests to each leader. Partitions drop out as the bound rises. |
-| **the last 1,000 offsets, decoded** | For times in the values, which no index has. A full scan would be exact, and as slow as not skipping. |
+| the last 1,000 offsets, decoded, plus the lateness | Built first for times in the values, which no index has. It is a sample: one record ahead of 1,000 late ones gave a partial window without an error. |
+| **all skipped values up to 128 MiB, or a declared skew** | The scan is exact, and the limit keeps it within the timeout of planning. Beyond it, the user declares the skew against the log's timestamps, and the search applies. |
+
+A worker's warm-up plans the job too. It resolves no start, or each worker would repeat the scan.
 
 The bound passes through later windows and interval joins by their lengths. A withheld session can last for ever, so a window behind sessions is refused.
 The guard wraps the window's function and leaves the operators alone: a withheld window is aggregated and then discarded, and records cost the same as before.
@@ -42,5 +45,6 @@ Sinks keep their progress and staged output. Their ordering buffers and input ch
 That also lets a failing job be rewound, whose last checkpoint has channel state.
 
 A rewind to a time that a lagging job has not reached would skip records. The leader therefore reads the stored offsets once the attempts are fenced, and refuses a forward move.
+Channel state is the same gap behind the source: a failing job without state lost the acknowledged records in its channels. Their offsets are not stored, so any channel state is refused without an override.
 
 Keeping the history of a window function while its windows are replayed was rejected: the replayed windows would enter it twice.

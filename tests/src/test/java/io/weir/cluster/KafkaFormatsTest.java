@@ -156,10 +156,14 @@ final class KafkaFormatsTest {
         }
       }
       var _ = producer.send(new ProducerRecord<>("avro-input", "key", new byte[] {0, 0, 0, 9, 9}));
-      waitForRegistryStall();
+      waitForStall("the schema registry is unavailable");
       restartBusiestWorker();
-      waitForRegistryStall();
+      waitForStall("the schema registry is unavailable");
       server.setAvailable(true);
+      waitForStall("the schema registry has no schemaId=2313");
+      cluster
+          .runWeir("job update transcoding --param schema-registry.invalid-ids=2313")
+          .requireSuccess();
 
       Decoder<Count> decoder = Avro.createDecoder(registry, Count.class, NAMING);
       var numbersByName = new TreeMap<String, List<Integer>>();
@@ -175,20 +179,16 @@ final class KafkaFormatsTest {
                   .collect(Collectors.groupingBy(index -> "key-" + index % 10)));
       assertThat(topics.readRecords("avro-rejects", 1))
           .extracting(record -> new String(record.value(), UTF_8))
-          .containsExactly("the schema registry has no schemaId=2313");
+          .containsExactly("schemaId=2313 is invalid");
       cluster.runWeir("job cancel transcoding").requireSuccess();
     }
   }
 
-  private static void waitForRegistryStall() throws IOException {
+  private static void waitForStall(String cause) throws IOException {
     Polling.waitUntil(
         TestCluster.TIMEOUT,
-        "the status does not name the registry",
-        () ->
-            cluster
-                .runWeir("job status transcoding")
-                .output()
-                .contains("waits: the schema registry is unavailable"));
+        "the status lacks cause=" + cause,
+        () -> cluster.runWeir("job status transcoding").output().contains("waits: " + cause));
   }
 
   private static void submitJob(String name, Path jar, String options) throws IOException {

@@ -16,6 +16,7 @@ import io.weir.format.registry.RegistryEncoder;
 import io.weir.format.registry.RegistrySchema;
 import io.weir.format.registry.SchemaRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -97,28 +98,29 @@ public final class Protobuf {
     try {
       return FileDescriptorProto.parseFrom(Base64.getDecoder().decode(schema.text()));
     } catch (InvalidProtocolBufferException | IllegalArgumentException exception) {
-      throw new IllegalArgumentException(
-          "the registry has not returned it in format=serialized", exception);
+      throw new UncheckedIOException(
+          new IOException(
+              "the schema registry has not returned a Protobuf schema in format=serialized",
+              exception));
     }
   }
 
   /**
    * Returns the path of {@code typeName} among {@code messages} and their nested types, or null.
+   * The entry types of map fields count, as in Confluent's serializers. For a schema that was
+   * registered as text, which has none, the registry appends them to the declared types.
    */
   private static int @Nullable [] findIndexes(
       List<DescriptorProto> messages, String scope, String typeName, List<Integer> parentIndexes) {
-    // A map field's entry type exists only in the descriptor, and not in the .proto file.
-    List<DescriptorProto> declared =
-        messages.stream().filter(message -> !message.getOptions().getMapEntry()).toList();
-    for (int index = 0; index < declared.size(); index++) {
-      String name = (scope.isEmpty() ? "" : scope + ".") + declared.get(index).getName();
+    for (int index = 0; index < messages.size(); index++) {
+      String name = (scope.isEmpty() ? "" : scope + ".") + messages.get(index).getName();
       var indexes = new ArrayList<>(parentIndexes);
       indexes.add(index);
       if (name.equals(typeName)) {
         return indexes.stream().mapToInt(Integer::intValue).toArray();
       }
       if (typeName.startsWith(name + ".")) {
-        return findIndexes(declared.get(index).getNestedTypeList(), name, typeName, indexes);
+        return findIndexes(messages.get(index).getNestedTypeList(), name, typeName, indexes);
       }
     }
     return null;

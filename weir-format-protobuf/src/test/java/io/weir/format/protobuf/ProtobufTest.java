@@ -14,10 +14,14 @@ import com.google.protobuf.Timestamp;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
+import io.weir.format.registry.RegistryEncoder;
+import io.weir.format.registry.RegistrySchema;
 import io.weir.format.registry.SchemaRegistry;
 import io.weir.testing.server.SchemaRegistryServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +84,44 @@ final class ProtobufTest {
       assertThat(decoder.decodeValue(bytes, 0, bytes.length)).isEqualTo(7);
     }
     assertThat(server.listSchemas("grid/common.proto")).hasSize(1);
+  }
+
+  /** The compiler lists the entry type of a map field at the position of that field. */
+  @Test
+  void countsTheEntryTypeOfAnEarlierMapField() throws Exception {
+    Descriptor inner =
+        buildFile(
+                """
+                name: 'm.proto' message_type { name: 'Outer'
+                  nested_type { name: 'TagsEntry' options { map_entry: true }
+                    field { name: 'key' number: 1 type: TYPE_STRING }
+                    field { name: 'value' number: 2 type: TYPE_STRING } }
+                  nested_type { name: 'Inner' %s } }"""
+                    .formatted(POWER))
+            .findMessageTypeByName("Outer")
+            .findNestedTypeByName("Inner");
+
+    byte[] bytes = encodeText(inner, "power: 7");
+
+    assertThat(bytes).containsExactly(0, 0, 0, 0, 1, 4, 0, 2, 8, 7);
+    assertThat(
+            createDecoder(DynamicMessage.getDefaultInstance(inner))
+                .decodeValue(bytes, 0, bytes.length))
+        .isEqualTo("power: 7");
+  }
+
+  @Test
+  void rejectsNothingIfTheRegistryReturnsText() {
+    var output = new ByteWriter();
+    var schema = new RegistrySchema("PROTOBUF", "message Timestamp {}", List.of());
+    new RegistryEncoder<String>(registry, "value", schema, (_, payload) -> payload.writeByte(0))
+        .encodeValue("", output);
+    byte[] bytes = output.toByteArray();
+
+    assertThatThrownBy(
+            () -> createDecoder(Timestamp.getDefaultInstance()).decodeValue(bytes, 0, bytes.length))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("format=serialized");
   }
 
   @Test

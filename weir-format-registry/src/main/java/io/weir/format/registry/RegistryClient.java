@@ -28,7 +28,7 @@ final class RegistryClient {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** An answer with a status from 400 to 499, which no other server would give differently. */
+  /** An answer with a status from 400 to 499, which a repetition is unlikely to change. */
   static final class RefusalException extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -55,6 +55,7 @@ final class RegistryClient {
   <R extends Record> R sendRequest(String path, byte @Nullable [] body, Class<R> responseType)
       throws IOException {
     var causes = new ArrayList<String>();
+    RefusalException notFound = null;
     for (URI server : servers) {
       String request = (body == null ? "GET " : "POST ") + server + path;
       HttpResponse<byte[]> response;
@@ -76,10 +77,19 @@ final class RegistryClient {
                   status,
                   error == null ? " without a registry's answer" : ": " + error.message());
       if (status / 100 == 4 && status != 408 && status != 429) {
-        throw new RefusalException(
-            "the schema registry refuses " + cause, error == null ? 0 : error.errorCode());
+        var refusal =
+            new RefusalException(
+                "the schema registry refuses " + cause, error == null ? 0 : error.errorCode());
+        if (status != 404) {
+          throw refusal;
+        }
+        // This server may lag behind the next one.
+        notFound = refusal;
       }
       causes.add(cause);
+    }
+    if (notFound != null) {
+      throw notFound;
     }
     throw new IOException("the schema registry is unavailable: " + String.join("; ", causes));
   }

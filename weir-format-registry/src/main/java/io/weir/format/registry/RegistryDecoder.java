@@ -6,29 +6,21 @@ import io.weir.api.io.MalformedRecordException;
 import io.weir.api.io.SchemaDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes Confluent's wire format: a zero byte, a schema id of four big-endian bytes, and a
  * payload. It fetches each schema once. An id means nothing in another registry at the same
- * address, so no result outlives the decoder.
+ * address, so no result outlives the decoder. An unknown id is a failed request and no malformed
+ * value, since the registry may lag behind its registration.
  */
 public final class RegistryDecoder<T> implements SchemaDecoder<T> {
   static final int HEADER_BYTES = 5;
-
-  /** A replica of a registry can lag behind a registration, so an unknown id is asked for twice. */
-  private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
-
-  /** An id that was unknown this long ago may have been registered since. */
-  private static final Duration UNKNOWN_ID_LIFETIME = Duration.ofSeconds(30);
 
   /** {@code header} is the first five bytes of a value. */
   private record Entry<T>(long header, Decoder<T> decoder) {}
@@ -44,7 +36,8 @@ public final class RegistryDecoder<T> implements SchemaDecoder<T> {
 
   /**
    * @param compiler returns the decoder of the payloads of a schema of {@code schemaType}. If it
-   *     throws an unchecked exception, they are malformed.
+   *     throws an UncheckedIOException, the registry's answer is faulty and is requested again.
+   *     After any other unchecked exception, the payloads are malformed.
    */
   public RegistryDecoder(
       SchemaRegistry registry, String schemaType, Function<RegistrySchema, Decoder<T>> compiler) {
@@ -55,7 +48,10 @@ public final class RegistryDecoder<T> implements SchemaDecoder<T> {
 
   @Override
   public @Nullable CompletableFuture<?> requestSchema(byte[] array, int offset, int length) {
-    if (length < HEADER_BYTES || readHeader(array, offset) == last.header || array[offset] != 0) {
+    if (length < HEADER_BYTES
+        || readHeader(array, offset) == last.header
+        || array[offset] != 0
+        || registry.isInvalidId(readId(array, offset))) {
       return null;
     }
     CompletableFuture<?> request = requestDecoder(readId(array, offset));
@@ -78,11 +74,13 @@ public final class RegistryDecoder<T> implements SchemaDecoder<T> {
       throw new MalformedRecordException(
           "it does not start with the zero byte and the schema id of a schema registry's format");
     }
+    int id = readId(array, offset);
+    if (registry.isInvalidId(id)) {
+      throw new MalformedRecordException("schemaId=" + id + " is invalid");
+    }
     try {
-      Decoder<T> decoder = requestDecoder(readId(array, offset)).join();
-      if (!(decoder instanceof UnknownId)) {
-        last = new Entry<>(readHeader(array, offset), decoder);
-      }
+      Decoder<T> decoder = requestDecoder(id).join();
+      last = new Entry<>(readHeader(array, offset), decoder);
       return decoder;
     } catch (CompletionException exception) {
       throw exception.getCause() instanceof IOException cause
@@ -112,30 +110,16 @@ public final class RegistryDecoder<T> implements SchemaDecoder<T> {
 
   private Decoder<T> fetchDecoder(int id) throws IOException {
     RegistrySchema schema = registry.fetchSchema(id);
-    if (schema == null) {
-      LockSupport.parkNanos(CONFIRMATION_DELAY.toNanos());
-      schema = registry.fetchSchema(id);
-    }
-    if (schema == null) {
-      CompletableFuture.delayedExecutor(UNKNOWN_ID_LIFETIME.toMillis(), TimeUnit.MILLISECONDS)
-          .execute(() -> decodersById.remove(id));
-      return new UnknownId<>(id);
-    }
     if (!schema.type().equals(schemaType)) {
       return createRejector(
           "schemaId=%d has schemaType=%s, and not %s".formatted(id, schema.type(), schemaType));
     }
     try {
       return compiler.apply(schema);
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
     } catch (RuntimeException exception) {
       return createRejector("schemaId=" + id + " cannot be read: " + exception.getMessage());
-    }
-  }
-
-  private record UnknownId<T>(int id) implements Decoder<T> {
-    @Override
-    public T decodeValue(byte[] array, int offset, int length) throws MalformedRecordException {
-      throw new MalformedRecordException("the schema registry has no schemaId=" + id);
     }
   }
 

@@ -18,15 +18,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How to reach a schema registry with Confluent's REST API. Constructing one performs no I/O. */
 public final class SchemaRegistry {
   private static final String PREFIX = "schema-registry.";
-  private static final Set<String> SETTINGS = Set.of("url", "user-info", "auto-register");
+  private static final Set<String> SETTINGS =
+      Set.of("url", "user-info", "auto-register", "invalid-ids");
   private static final int SCHEMA_NOT_FOUND = 40403;
   private static final int MAX_REFERENCE_DEPTH = 32;
+  private static final Pattern ID_RANGE_PATTERN = Pattern.compile("(\\d{1,10})(?:-(\\d{1,10}))?");
 
   record ReferenceBody(String name, String subject, int version) {}
 
@@ -37,17 +41,21 @@ public final class SchemaRegistry {
 
   record VersionBody(int id, int version) {}
 
+  /** Includes both ends. */
+  private record IdRange(long firstId, long lastId) {}
+
   private final Map<String, String> parameters;
   private final RegistryClient client;
   private final String url;
   private final boolean registersSchemas;
+  private final List<IdRange> invalidIds;
 
   private SchemaRegistry(Map<String, String> parameters) {
     this.parameters = parameters;
     for (String name : parameters.keySet()) {
       if (name.startsWith(PREFIX) && !SETTINGS.contains(name.substring(PREFIX.length()))) {
         throw new IllegalArgumentException(
-            "parameter %s is unknown: %s takes url, user-info and auto-register"
+            "parameter %s is unknown: %s takes url, user-info, auto-register and invalid-ids"
                 .formatted(name, PREFIX));
       }
     }
@@ -65,6 +73,11 @@ public final class SchemaRegistry {
           "parameter " + PREFIX + "auto-register=" + autoRegister + " is not true or false");
     }
     registersSchemas = autoRegister.equals("true");
+    String invalidText = parameters.getOrDefault(PREFIX + "invalid-ids", "");
+    invalidIds =
+        invalidText.isBlank()
+            ? List.of()
+            : Stream.of(invalidText.split(",", -1)).map(SchemaRegistry::parseIdRange).toList();
   }
 
   /** Reads {@code schema-registry.url} and the other parameters with that prefix. */
@@ -72,13 +85,22 @@ public final class SchemaRegistry {
     return new SchemaRegistry(parameters);
   }
 
-  /** Returns the schema with those that it refers to, or null if the registry has none. Blocks. */
-  @Nullable RegistrySchema fetchSchema(int id) throws IOException {
+  /** Returns true for a negative id, which no registry assigns, and for a declared one. */
+  boolean isInvalidId(int id) {
+    return id < 0
+        || invalidIds.stream().anyMatch(range -> id >= range.firstId() && id <= range.lastId());
+  }
+
+  /** Returns the schema with those that it refers to. Blocks. */
+  RegistrySchema fetchSchema(int id) throws IOException {
     try {
       return fetchSchema("/schemas/ids/" + id, new HashMap<>(), 0);
     } catch (RegistryClient.RefusalException refusal) {
       if (refusal.errorCode == SCHEMA_NOT_FOUND) {
-        return null;
+        throw new IOException(
+            "the schema registry has no schemaId=%1$d yet. Check %2$surl. If the value is not in the registry's format, reject it with `weir job update JOB --param %2$sinvalid-ids=%1$d`"
+                .formatted(id, PREFIX),
+            refusal);
       }
       throw refusal;
     }
@@ -151,6 +173,20 @@ public final class SchemaRegistry {
     Json.createEncoder(SchemaBody.class, JsonNaming.UNCHANGED)
         .encodeValue(new SchemaBody(schema.text(), schema.type(), references), output);
     return output.toByteArray();
+  }
+
+  private static IdRange parseIdRange(String text) {
+    Matcher matcher = ID_RANGE_PATTERN.matcher(text.strip());
+    if (matcher.matches()) {
+      long firstId = Long.parseLong(matcher.group(1));
+      long lastId = matcher.group(2) == null ? firstId : Long.parseLong(matcher.group(2));
+      if (firstId <= lastId) {
+        return new IdRange(firstId, lastId);
+      }
+    }
+    throw new IllegalArgumentException(
+        "parameter %sinvalid-ids has entry=\"%s\", which is no id or range such as 100-200"
+            .formatted(PREFIX, text));
   }
 
   private static URI parseServer(String text) {

@@ -47,7 +47,7 @@ final class SchemaRegistryTest {
     assertThat(authorized.decodeValue(VALUE, 0, VALUE.length)).isEqualTo("text x");
     Map.of(
             new byte[] {0, 0, 0, 0, 2}, "schemaType=JSON",
-            new byte[] {0, -1, 0, 0, 1}, "has no schemaId=-16777215",
+            new byte[] {0, -1, 0, 0, 1}, "schemaId=-16777215 is invalid",
             new byte[] {1, 0, 0, 0, 1}, "does not start with",
             new byte[] {0, 0}, "does not start with")
         .forEach(
@@ -57,6 +57,35 @@ final class SchemaRegistryTest {
                     .hasMessageContaining(message));
     server.setAvailable(false);
     assertThat(authorized.requestSchema(VALUE, 0, VALUE.length)).isNull();
+  }
+
+  @Test
+  void waitsForAnUnknownIdUnlessItIsDeclaredInvalid() throws Exception {
+    RegistryDecoder<String> decoder = createDecoder();
+    checkStall(decoder, "schema-registry.invalid-ids=1");
+    var _ = encodeText(createEncoder("AVRO"));
+    assertThat(decoder.decodeValue(VALUE, 0, VALUE.length)).isEqualTo("text x");
+
+    parameters.put("schema-registry.invalid-ids", "0, 2-2147483647");
+    RegistryDecoder<String> declared = createDecoder();
+    byte[] stray = {0, 0, 0, 9, 9};
+    assertThat(declared.requestSchema(stray, 0, stray.length)).isNull();
+    assertThatThrownBy(() -> declared.decodeValue(stray, 0, stray.length))
+        .isInstanceOf(MalformedRecordException.class)
+        .hasMessageContaining("schemaId=2313 is invalid");
+    assertThat(declared.decodeValue(VALUE, 0, VALUE.length)).isEqualTo("text x");
+    parameters.put("schema-registry.invalid-ids", "5-2");
+    assertThatThrownBy(this::createDecoder).hasMessageContaining("no id or range");
+  }
+
+  @Test
+  void asksTheNextServerIfTheFirstLags() throws Exception {
+    var _ = encodeText(createEncoder("AVRO"));
+    try (var lagging = new SchemaRegistryServer()) {
+      parameters.put("schema-registry.url", lagging.getUrl() + "," + server.getUrl());
+
+      assertThat(createDecoder().decodeValue(VALUE, 0, VALUE.length)).isEqualTo("text x");
+    }
   }
 
   @Test

@@ -20,4 +20,19 @@ With the compact decoder the same comparison gave 54 to 61 ns against 49 to 66 n
 Generated code keeps the position in a local variable. With a branch for each check, it was then recompiled seven times in one drain, once for each new kind of malformed document,
 so the checks now collect their results in one word. [efficiency.md](efficiency.md) has both gains.
 
+## Fixed widths
+
+The compact decoder took 49 ns, and a hand-written one without bounds checks 44 to 48: each field's position depends on the scan of the previous one. Ids and timestamps mostly have one width.
+`WidthSpecializingDecoder` samples the widths, and generates a second compact decoder in which those of at least 7 in 8 documents are constants. Any other document is read again.
+
+| variant | ns per reading, lowest of ten rounds |
+| --- | --- |
+| any widths | 49 to 52 |
+| fixed widths, written by hand | 31 to 35 |
+| generated, with a check of the array's end before each load | 45 to 48 |
+| generated, for a padded array (kept) | 39 |
+
+Removing that check had gained nothing with any widths. With constant offsets it probably lets the JIT compiler merge the range checks.
+The first version sampled again after 65,000 other documents, which 1% of them reach every few seconds, and each time discarded the compiled loop. It now samples all documents, and keeps a decoder while that matches two thirds.
+
 **Not tried:** vector instructions. The fields are 4 to 13 bytes long, so one or two 8-byte words already cover each.

@@ -1,12 +1,12 @@
 package io.weir.codec.json;
 
+import io.weir.api.io.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +18,19 @@ import org.jspecify.annotations.Nullable;
  * journal/json.md.
  */
 final class WidthSpecializingDecoder implements CompactDecoder {
-  private static final int FIRST_SAMPLING_INTERVAL = 128;
-  private static final int LATER_SAMPLING_INTERVAL = 8192;
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** A document is a sample if this many bits of its hash are zero. */
+  private static final int FIRST_SAMPLING_BITS = 7;
+
+  private static final int LATER_SAMPLING_BITS = 13;
   private static final int SAMPLE_COUNT = 256;
 
   /** With fewer equal widths, reading the others twice would cost what the constant gains. */
-  private static final int MIN_EQUAL_COUNT = 224;
+  private static final int MIN_EQUAL_COUNT = 208;
 
-  /** A decoder stays while it matches this many samples, since a change discards compiled code. */
-  private static final int MIN_MATCH_COUNT = 176;
+  /** The gap to {@link #MIN_EQUAL_COUNT} makes changes rare, since each discards compiled code. */
+  private static final int MIN_NEW_EQUAL_COUNT = 240;
 
   private static final int MAX_DECODER_COUNT = 8;
 
@@ -39,7 +43,7 @@ final class WidthSpecializingDecoder implements CompactDecoder {
 
   private List<Integer> usualWidths;
   private volatile CompactDecoder usual;
-  private volatile int samplingInterval = FIRST_SAMPLING_INTERVAL;
+  private volatile int samplingBits = FIRST_SAMPLING_BITS;
 
   /** {@link CompactCompiler#canCompile} must accept {@code order}. */
   WidthSpecializingDecoder(RecordDecoder general, List<Integer> order) {
@@ -64,7 +68,9 @@ final class WidthSpecializingDecoder implements CompactDecoder {
     if (value == null && !anyWidths.equals(first)) {
       value = anyWidths.decodeDocument(array, start, end);
     }
-    if (value != null && (ThreadLocalRandom.current().nextInt() & (samplingInterval - 1)) == 0) {
+    // A hash of the position and the last value costs less than a random number.
+    long hash = (Bytes.getLong(array, Math.max(start, end - Long.BYTES)) + documentStart) * MULTIPLIER;
+    if (value != null && hash >>> (Long.SIZE - samplingBits) == 0) {
       addSample(array, start, end);
     }
     return value;
@@ -94,33 +100,21 @@ final class WidthSpecializingDecoder implements CompactDecoder {
     if (samples.size() < SAMPLE_COUNT) {
       return;
     }
-    if (anyWidths.equals(usual)
-        || samples.stream().filter(this::isUsual).count() < MIN_MATCH_COUNT) {
-      List<Integer> widths =
-          IntStream.range(0, order.size()).mapToObj(this::findUsualWidth).toList();
-      usualWidths =
-          decodersByWidths.size() < MAX_DECODER_COUNT || decodersByWidths.containsKey(widths)
-              ? widths
-              : Collections.nCopies(order.size(), CompactCompiler.ANY_WIDTH);
-      usual =
-          decodersByWidths.computeIfAbsent(
-              usualWidths, selected -> CompactCompiler.compileOrder(general, order, selected));
-    }
+    List<Integer> widths = IntStream.range(0, order.size()).mapToObj(this::findUsualWidth).toList();
+    usualWidths =
+        decodersByWidths.size() < MAX_DECODER_COUNT || decodersByWidths.containsKey(widths)
+            ? widths
+            : Collections.nCopies(order.size(), CompactCompiler.ANY_WIDTH);
+    usual =
+        decodersByWidths.computeIfAbsent(
+            usualWidths, selected -> CompactCompiler.compileOrder(general, order, selected));
     samples.clear();
-    samplingInterval = LATER_SAMPLING_INTERVAL;
+    samplingBits = LATER_SAMPLING_BITS;
   }
 
   /** Returns the width of each field that the first decoder expects. */
   synchronized List<Integer> getUsualWidths() {
     return usualWidths;
-  }
-
-  private boolean isUsual(List<Integer> widths) {
-    return IntStream.range(0, widths.size())
-        .allMatch(
-            position ->
-                usualWidths.get(position) == CompactCompiler.ANY_WIDTH
-                    || usualWidths.get(position).equals(widths.get(position)));
   }
 
   private int findUsualWidth(int position) {

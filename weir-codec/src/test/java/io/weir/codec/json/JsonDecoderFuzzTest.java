@@ -153,17 +153,21 @@ class JsonDecoderFuzzTest {
   @Test
   void decodesCorrectlyWhileTheUsualWidthsChange() {
     var compact = new WidthSpecializingDecoder(general, ORDER);
+    var buffer = new byte[4_096];
     for (List<Integer> usual : List.of(List.of(9, 6, 13, 4, 6), List.of(17, 8, 8, 1, 9))) {
-      byte[] common = formatWidths(usual);
-      byte[] rare = formatWidths(List.of(3, 3, 3, 3, 3));
-      List<Object> expected =
-          List.of(decodeOrDescribe(reference, rare), decodeOrDescribe(reference, common));
       for (int count = 0; !compact.getUsualWidths().equals(usual); count++) {
-        assertThat(count).isLessThan(200_000);
-        assertThat(compact.decodeDocument(rare, 0, rare.length)).isEqualTo(expected.getFirst());
-        for (int repeat = 0; repeat < 50; repeat++) {
-          if (!expected.getLast().equals(compact.decodeDocument(common, 0, common.length))) {
-            fail("another value at count=%d", count);
+        assertThat(count).isLessThan(5_000);
+        byte[] common = formatWidths(usual);
+        byte[] rare = formatWidths(List.of(3, 3, 3, 3, 3));
+        Object commonValue = decodeOrDescribe(reference, common);
+        Object rareValue = decodeOrDescribe(reference, rare);
+        // The samples depend on a document's position and on its last value.
+        for (int start = 0; start < 3_000; start++) {
+          byte[] document = start % 50 == 0 ? rare : common;
+          System.arraycopy(document, 0, buffer, start, document.length);
+          Object value = compact.decodeDocument(buffer, start, start + document.length);
+          if (!(start % 50 == 0 ? rareValue : commonValue).equals(value)) {
+            fail("value=%s at count=%d", value, count);
           }
         }
       }

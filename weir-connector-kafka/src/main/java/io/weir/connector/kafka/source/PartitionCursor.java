@@ -47,6 +47,9 @@ public final class PartitionCursor {
   /** True from the end of {@link #deferred} until the response to the fetch that it has delayed. */
   volatile boolean awaited;
 
+  /** When {@link #deferred} last changed. Only the task uses it. */
+  long releaseNanos;
+
   /** The start of the last fetch. */
   volatile long requestNanos = System.nanoTime();
 

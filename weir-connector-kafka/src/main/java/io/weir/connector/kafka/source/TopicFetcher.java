@@ -73,6 +73,9 @@ public final class TopicFetcher {
   /** The same time while the task could only defer the result, since it holds earlier records. */
   private static final long DEFERRED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A silent broker or a partition without a leader delays only the snapshots of this period. */
+  private static final long MAX_AWAITED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final String topic;
   private final boolean bounded;
   private final boolean readsTombstones;
@@ -214,6 +217,7 @@ public final class TopicFetcher {
                 && !cursor.isFinished()
                 && !cursor.fetching
                 && System.nanoTime() - cursor.requestNanos >= pacingNanos;
+        cursor.releaseNanos = System.nanoTime();
         cursor.deferred = deferred;
         released |= !deferred;
       }
@@ -225,7 +229,8 @@ public final class TopicFetcher {
 
   boolean isFetchingReleasedRecords() {
     for (PartitionCursor cursor : cursors) {
-      if (cursor.awaited && !cursor.paused && !cursor.isInBacklog()) {
+      if (cursor.awaited && !cursor.paused && !cursor.isInBacklog()
+          && System.nanoTime() - cursor.releaseNanos < MAX_AWAITED_NANOS) {
         return true;
       }
     }

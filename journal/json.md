@@ -23,7 +23,7 @@ so the checks now collect their results in one word. [efficiency.md](efficiency.
 ## Fixed widths
 
 The compact decoder took 49 ns, and a hand-written one without bounds checks 44 to 48: each field's position depends on the scan of the previous one. Ids and timestamps mostly have one width.
-`WidthSpecializingDecoder` samples the widths, and generates a second compact decoder in which those of at least 7 in 8 documents are constants. Any other document is read again.
+`WidthSpecializingDecoder` samples the widths, and generates a second compact decoder in which those of at least 15 in 16 documents are constants. Any other document is read again.
 
 | variant | ns per reading, lowest of ten rounds |
 | --- | --- |
@@ -33,6 +33,7 @@ The compact decoder took 49 ns, and a hand-written one without bounds checks 44 
 | generated, for a padded array (kept) | 39 |
 
 Removing that check had gained nothing with any widths. With constant offsets it probably lets the JIT compiler merge the range checks.
-The first version sampled again after 65,000 other documents, which 1% of them reach every few seconds, and each time discarded the compiled loop. It now samples all documents, and keeps a decoder while that matches two thirds.
+The first version sampled again after 65,000 other documents, which 1% of them reach every few seconds, and each time discarded the compiled loop. It now samples all documents, and keeps a width while 13 in 16 have it.
+A `ThreadLocalRandom` for that cost 9 ns in the job, where it was not inlined, and nothing in the loop. A hash of the document's position and end has replaced it.
 
 **Not tried:** vector instructions. The fields are 4 to 13 bytes long, so one or two 8-byte words already cover each.

@@ -5,7 +5,7 @@ A prototype that keeps ids as words needs 88 ns for one pass.
 
 ## Roofline
 
-In ns per reading and pass. *Loop* is one thread over stored batches, with the API's objects and the lowest of ten rounds on a shared machine. *Live* is one profile of the alert region on an idle machine, after the first three changes below.
+In ns per reading and pass. *Loop* is one thread over stored batches, with the API's objects and the lowest of ten rounds on a shared machine. *Live* is one profile of the alert region on an idle machine, with the first two changes below and an early form of the fourth.
 
 | term | prototype | loop | live | cause of the distance |
 | --- | --- | --- | --- | --- |
@@ -24,11 +24,21 @@ A user's function gets a record with strings, and can keep them. The JIT compile
 | A source of broadcast versions gets one task for 16 receivers, not one for each partition. A source of windows fetches every 100 ms instead of 50, and every 20 ms before a close. | Together, in one pair of runs at 40,000 readings/s on 4 busy cores: the version fetches fell from 0.22 to 0.04 cores, and the main region's event loops from 0.43 to 0.18. |
 | A reader does not fetch while all its partitions hold deferred records. | 92 fetches/s for each alert task, where the interval allows 250 |
 | A snapshot waits for the fetch that a release starts. Otherwise the first released alert would start a checkpoint without the rest. | not separated |
-| The join's cache is one flat table, and its batch loop is copied for each job. | In a warm replay, framing, JSON, join and user code fell from 5.6 to 4.9 times LZ4, in one profile each. |
-| [JSON is decoded for the usual widths](json.md#fixed-widths). | 50 to 39 ns in the loop |
+| The join's cache is one flat table, and its batch loop is copied for each job. | None that was measurable. In profiles of a warm replay, the join and user code took 1.8 to 1.9 times LZ4, against 1.6 to 2.5 with the two-level table. A first pair of profiles had suggested 15%. |
+| [JSON is decoded for the usual widths](json.md#fixed-widths). | 50 to 39 ns in the loop. In a warm replay, 1.47, 1.53 and 1.59 times LZ4 against 1.71 and 1.71; with the other table, 1.53 and 1.65. |
 | LZ4 blocks are decompressed into the record buffer, and deferred batches are split without streams. | 1 to 2 ns in the loop, whose batches have 3,500 records; a live batch has 160 |
 
-RESULTS
+A warm replay of 30 million readings on 4 shared cores took 1,177 and 1,055 ns per reading without these changes, and 1,138, 1,048 and 1,216 with them: the noise exceeds their gain of about 30 ns there.
+The fetch rules apply only to a live job, and no pair of live runs on an idle machine has compared them.
+
+With those early changes, one live run each on an idle machine, unverified:
+
+| | engine cores | the alert region's threads | fetches of readings | alert p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| default, with a profiler | 7.46 | 1.61 | 0.45 | 40, 159 |
+| `alert-parallelism=3`, and early optimization of the Kafka classes | 6.51 | 1.21 | 0.31 | 38, 81 |
+
+Eight tasks on one worker of four threads only add fetches, shards and cold tables. The default stays until a storm has been timed with fewer.
 
 ## What failed, or was not built
 

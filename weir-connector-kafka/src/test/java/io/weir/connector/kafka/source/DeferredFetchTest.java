@@ -1,15 +1,13 @@
 package io.weir.connector.kafka.source;
 
 import static io.weir.connector.kafka.FakeBroker.TOPIC;
-import static io.weir.connector.kafka.TestKafka.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.Test;
@@ -46,40 +44,26 @@ final class DeferredFetchTest {
     try (var broker = new FakeBroker(1)) {
       broker.setMetadata(0, broker);
       var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), TOPIC);
-      var responds = new CompletableFuture<Void>();
-      var requested = new AtomicBoolean();
       broker.handlers.put(
           ApiKeys.FETCH,
           request -> {
             if (((FetchRequest) request).maxWait() == 0) {
-              requested.set(true);
-              responds.join();
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
             }
             return broker.fetchRecords((FetchRequest) request);
           });
       try (var reader = new TestReader(source, 0)) {
         // A release during a periodic fetch needs no other, so the next record repeats it.
-        for (int count = 1; !requested.get(); count++) {
+        for (int count = 1; !reader.reader.isFetchingReleasedRecords(); count++) {
           reader.minDeferredTimestamp = 0;
           broker.setRecordCount(count);
-          waitUntil(
-              "a deferred record",
-              () ->
-                  requested.get()
-                      || (!reader.reader.pollRecords(reader)
-                          && reader.reader.getLag() > reader.reader.getReadableLag()));
+          reader.pollUntil(() -> reader.reader.getLag() > reader.reader.getReadableLag());
           Thread.sleep(40);
           reader.minDeferredTimestamp = Long.MAX_VALUE;
-          long releaseNanos = System.nanoTime();
-          while (reader.reader.pollRecords(reader)) {}
-          boolean reported = reader.reader.isFetchingReleasedRecords();
-          boolean timedOut = System.nanoTime() - releaseNanos > TimeUnit.MILLISECONDS.toNanos(30);
-          Thread.sleep(40);
-          assertThat(reported || timedOut || !requested.get() || count > 1).isTrue();
+          reader.readValues(count);
         }
+        Thread.sleep(40);
         assertThat(reader.reader.isFetchingReleasedRecords()).isFalse();
-      } finally {
-        responds.complete(null);
       }
     }
   }

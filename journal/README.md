@@ -54,6 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Exactly once in files and in PostgreSQL](file-sink.md)
 - [CSV: rules instead of samples](csv-rules.md)
 - [JSON decoding](json.md)
+- [From the socket to the first shuffle](source-path.md)
 - [Whole Kafka records, Avro and Protobuf](formats.md)
 
 ## Updates and upgrades

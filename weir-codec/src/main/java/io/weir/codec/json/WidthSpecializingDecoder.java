@@ -69,7 +69,8 @@ final class WidthSpecializingDecoder implements CompactDecoder {
       value = anyWidths.decodeDocument(array, start, end);
     }
     // A hash of the position and the last value costs less than a random number.
-    long hash = (Bytes.getLong(array, Math.max(start, end - Long.BYTES)) + documentStart) * MULTIPLIER;
+    long hash =
+        (Bytes.getLong(array, Math.max(start, end - Long.BYTES)) + documentStart) * MULTIPLIER;
     if (value != null && hash >>> (Long.SIZE - samplingBits) == 0) {
       addSample(array, start, end);
     }

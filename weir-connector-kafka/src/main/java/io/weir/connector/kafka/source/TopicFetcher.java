@@ -229,7 +229,9 @@ public final class TopicFetcher {
 
   boolean isFetchingReleasedRecords() {
     for (PartitionCursor cursor : cursors) {
-      if (cursor.awaited && !cursor.paused && !cursor.isInBacklog()
+      if (cursor.awaited
+          && !cursor.paused
+          && !cursor.isInBacklog()
           && System.nanoTime() - cursor.releaseNanos < MAX_AWAITED_NANOS) {
         return true;
       }

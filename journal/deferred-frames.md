@@ -20,6 +20,17 @@ The window table did not change, so its row shows the noise.
 | sources and window table | 477 | 393 | 439 | 374 |
 | context switches per second: event loops, network | 2,719, 1,262 | 622, 490 | 376, 479 | 266, 351 |
 
+Three alternating runs of 36 s without the profiler compare 574d3bbc with 56f67822, which adds only these changes. The machine was heavily loaded, and all totals were exact.
+
+| ms/s of the three workers | before | after |
+| --- | --- | --- |
+| event loops, network and timers, with the sources and the window table | 708, 469, 545 | 400, 442, 414 |
+| compilation | 215, 240, 215 | 51, 72, 59 |
+| all threads | 953, 746, 796 | 493, 559, 511 |
+| context switches per second of the event loops | 2,667, 1,315, 1,496 | 223, 235, 229 |
+
+Without compilation, the median gain is 87 ns per reading, about a third of that in the profiles. The grid job itself was not timed with and without these changes.
+
 ## Wake-ups
 
 The first guess was that bytes and copies cost most. They were a third. Each batch of 16 KiB woke a window task for 150 records, each grant woke a source, and every source reported its time to every task ten times a second.

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe; only {@link #tryAppend} blocks.
  */
 final class BoundLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BoundLog.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLogWriter.class);
   private static final Backoff BACKOFF = new Backoff(100, 10_000);
   private static final long URGENT_PROBE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

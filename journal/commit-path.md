@@ -33,4 +33,36 @@ A check after the commit would publish output whose checkpoint the leader cannot
 ## Other work per commit
 
 - A proposal was a whole heartbeat, with the proposals of all the worker's jobs, and the leader answered each of them. That is quadratic in the jobs of a worker. It is now a message of its own.
-- A sink requested a checkpoint after each publication, only to record it. That checkpoint took the interval in which the next output would have left. It now waits up to 100 ms for other work.
+- Not kept: a sink requests a checkpoint after each publication, only to record it, and `experiments/deferred-publication-record.patch` lets that wait for 100 ms. Its gain was not measured by itself.
+  With it, a `reset-sink` after lost progress repeated the last publication in 4 of 150 simulated seeds instead of 1.
+
+## Measurements
+
+`benchmarks/grid delay --rate 100000 --duration 65 --phase-wait 0`, on 16 of 32 idle AMD EPYC cores while another run used the rest. One run each, with exact output and both patches of this page.
+The broker's data is in memory, so its append syncs nothing. The earlier commit path was not run beside these: a profile on another machine gave its coordinators 0.69 cores.
+
+| `--checkpoint-log` | cores of the coordinators | of the engine | alert p50, p99 in ms |
+| --- | --- | --- | --- |
+| `kafka` | 0.26 | 1.81 | 26, 45 |
+| `none`, with a directory | 0.27 | 1.93 | 27, 47 |
+
+That misses the aim of a quarter. In a profile on a busy machine, the leader used 0.13 cores and each follower 0.055, half of the followers' in the network's thread.
+
+## Many jobs: not solved
+
+`benchmarks/scenario many-jobs` runs 50 jobs of one task beside the grid job. The first guess was the commit path, and the second the number of checkpoints. Both were wrong.
+
+| design | alert p50, p99 in ms | cores of the engine | of the coordinators |
+| --- | --- | --- | --- |
+| before this page | not recorded, 4,309 | 14.6 | 1.56 |
+| cheap commits and a checkpoint log, for 60 s | 1,155, 3,078 | 15.0 | not recorded |
+| the same, and the undeclared regions share 400 commits per second (`experiments/commit-budget.patch`) | 1,240, 3,643 | 14.5 | 0.95 |
+
+In both new runs, alerts took 140 to 400 ms for some seconds and then 1 to 4 s for good, while the input was acknowledged within 25 ms at p99.
+The Kafka connections' threads used 3.1 cores and the workers' blocking threads 3.2, with or without the budget; the fetch threads used 0.7, and the broker's request threads 4.6.
+
+Three such jobs reproduce the delay with a broker on two busy cores. There the alerts took 914 ms at p50, of which their snapshot, write, commit and publication took 57. The other jobs' publications took 1.2 s at p99.
+
+The likely cause is Kafka's queue of transaction markers, which was not measured directly. A consumer sees output only after its marker, and one thread of the broker sends the markers of all jobs in order.
+Each shard rotates five transactional ids, so 50 jobs keep up to 250 transactions in that queue. Meanwhile each polls `DescribeProducers`, whose answer lists the producers of all jobs that share the topic.
+The next design to try is a sink that starts no transaction while the markers of its last are overdue, with a longer backoff of that poll.

@@ -86,6 +86,33 @@ final class WholeRecordTest {
   }
 
   @Test
+  void keepsLargeHeadersAndCountsThemTowardTheLimit() throws Exception {
+    String topic = kafka.createTopic(1);
+    KafkaSettings settings = kafka.createSettings(Map.of("kafka.compression.type", "none"));
+    KafkaSink<String> sink =
+        TestSinks.createSink(settings, topic)
+            .withHeaders(
+                text -> List.of(new KafkaHeader("blob", new byte[Integer.parseInt(text)])));
+    List<String> sizes = List.of("900000", "0", "700000", "200");
+
+    try (SinkWriter writer = TestSinks.openWriter(sink, TestSinks.createContext(1, 1))) {
+      writer.publishChunks(List.of(TestSinks.createChunk(sink, 1, sizes)), 1);
+      assertThatThrownBy(
+              () ->
+                  writer.publishChunks(
+                      List.of(TestSinks.createChunk(sink, 1, List.of("1100000"))), 2))
+          .hasMessageContaining("exceeds 1000000");
+    }
+
+    KafkaRecordDecoder<String> decoder =
+        record -> Integer.toString(record.findHeader("blob").value().length);
+    try (var reader =
+        new TestReader(KafkaSource.ofRecords(settings, topic, String.class, decoder), 0)) {
+      assertThat(reader.readValues(sizes.size())).isEqualTo(sizes);
+    }
+  }
+
+  @Test
   void refusesRecordsThatKafkaCannotStore() throws IOException {
     String topic = kafka.createTopic(1, Map.of("message.timestamp.after.max.ms", "3600000"));
     KafkaSink<String> sink = TestSinks.createSink(kafka.createSettings(Map.of()), topic);

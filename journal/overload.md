@@ -56,11 +56,19 @@ A wide region waits 22 s for the same evidence.
 | which workers prove that a starved one is alone | those that have reported since its stalls began | Older heartbeats call every worker healthy at the start of a shortage. |
 
 `LoadScenario` checks in the simulator that placement settles. Its first failure was its own: the simulated link probes, every 250 ms, always met a pause that recurred every 100 ms, so the worker seemed unreachable.
+It catches a placer that ignores a reassignment, and a target without room. It misses a settling time that does not double, since a small cluster soon has no healthy target; `RegionPlacementTest` has 30 workers for that.
 
 ## A slow leader
 
 The leader measures its stalls as a worker does, and a follower without any takes over. Ratis has no way to exclude a candidate at run time, except by a configuration change. So a starved replica fails its own pre-votes for two election timeouts.
 It then stands, since it may be the only one with all committed entries.
+
+## Misses
+
+An alert worker that runs a tenth of the time cost 1.5 and 1.6 s on 5 and 2 cores, against a target of 1 s. The move took 0.1 s, but the verdict came after 1.5 s: the stall score needs over a second to reach its threshold, and the worker fell behind meanwhile.
+The threshold is the one with which an earlier run on 16 cores had 0.8 s. A lower one would be faster, and I have not measured its false verdicts.
+
+Failure detection does not know about a shortage. With 120 workers on 3 contended cores, it replaced two attempts for a silent and a cut-off worker.
 
 ## Not built
 

@@ -68,6 +68,9 @@ It then stands, since it may be the only one with all committed entries.
 An alert worker that runs a tenth of the time cost 1.5 and 1.6 s on 5 and 2 cores, against a target of 1 s. The move took 0.1 s, but the verdict came after 1.5 s: the stall score needs over a second to reach its threshold, and the worker fell behind meanwhile.
 The threshold is the one with which an earlier run on 16 cores had 0.8 s. A lower one would be faster, and I have not measured its false verdicts.
 
+I first let a small region grow when it was 90% busy, as the former rule did at 75%. In `half-capacity` on two contended cores, it kept its alerts below a second, and then spread onto the returned workers.
+Those were cold and shared its cores, so the alerts were 11 s late. A growth now needs a lag. I have not repeated the run.
+
 Failure detection does not know about a shortage. With 120 workers on 3 contended cores, it replaced two attempts for a silent and a cut-off worker.
 
 ## Not built

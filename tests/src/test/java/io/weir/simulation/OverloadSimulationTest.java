@@ -46,6 +46,14 @@ final class OverloadSimulationTest {
   }
 
   @Test
+  void addsNoWorkerToABusyRegionThatKeepsUp() {
+    var scenario = new LoadScenario(9, 24, 4);
+    scenario.listWorkers(scenario.getSmallRegion()).getFirst().load.cpuShare = 0.42;
+    scenario.cluster.advanceClock(60_000);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
   void addsNoWorkerForOneHotPartition() {
     var scenario = new LoadScenario(9, 24, 4);
     scenario.listWorkers(scenario.getSmallRegion()).getFirst().load.inputFactors =

@@ -22,7 +22,7 @@ final class MovePlanner {
   /** The share of the time that a starved worker runs at most. */
   private static final double STARVED_SHARE = 1.0 / 3;
 
-  /** From this utilization on, threads limit a region even before it lags. */
+  /** From this utilization on, threads limit a wide region even before it lags. */
   private static final double FULL_UTILIZATION = 0.9;
 
   /** A smaller predicted speedup is within the error of the measurements. */
@@ -100,7 +100,8 @@ final class MovePlanner {
     if (!small) {
       return saturated ? planReassignment(load) : null;
     }
-    return saturated || (lagging && load.waitsForInput())
+    // A small region that keeps up would gain nothing, and its new workers would start cold.
+    return lagging && (saturated || load.waitsForInput())
         ? planGrowth(load, saturated)
         : planShrinking(load);
   }

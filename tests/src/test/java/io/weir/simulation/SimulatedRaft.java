@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -96,19 +97,30 @@ final class SimulatedRaft {
       return CompletableFuture.completedFuture(isLeader() && leaderTerm == term);
     }
 
-    /** The answers of the majority can arrive after the next election. */
+    /**
+     * The answers of the majority can arrive after the next election. While appends are uncertain,
+     * they take up to a second, and can have the term of a failed candidate.
+     */
     @Override
     public CompletableFuture<Boolean> confirmCommits(
         long leaderTerm, List<LogEntry.Commit> commits) {
       var result = new CompletableFuture<Boolean>();
       node.executeAction(
           () -> {
-            boolean confirmed = isLeader() && leaderTerm == term;
+            boolean uncertain = queue.getMillis() < uncertainUntilMillis;
+            boolean confirmed =
+                isLeader() && leaderTerm == term && (!uncertain || queue.random.nextBoolean());
             if (confirmed) {
               commits.forEach(state::applyEntry);
               commitListener.accept(new LogEntry.ConfirmedCommits(commits), state);
             }
-            node.executeBlocking(() -> result.complete(confirmed));
+            Runnable reply = () -> result.complete(confirmed);
+            if (uncertain) {
+              int delayMillis = queue.random.nextInt(1 << queue.random.nextInt(11));
+              node.scheduleAction(TimeUnit.MILLISECONDS.toNanos(delayMillis), reply);
+            } else {
+              node.executeBlocking(reply);
+            }
           });
       return result;
     }

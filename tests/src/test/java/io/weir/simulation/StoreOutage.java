@@ -49,7 +49,8 @@ final class StoreOutage {
       // The recovery then needs the chain of records.
       cluster.restartNode(drawMember(region), random.nextInt(500));
     }
-    cluster.store.startErrors(0, 1);
+    // The caller's faults and operations then overlap the end of the outage.
+    cluster.store.startErrors(random.nextBoolean() ? 0 : random.nextInt(6000), 1);
   }
 
   /** Returns once a fault that needs no recovery has ended. */

@@ -4,6 +4,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.LogReadPermit;
 import io.weir.coordinator.state.LogTail;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
@@ -36,6 +37,10 @@ public final class LogRecovery {
     T applyTo(CheckpointLog log) throws IOException;
   }
 
+  private interface LogReader {
+    Map<String, byte[]> readObjects(CheckpointLog log, LogReadPermit permit) throws IOException;
+  }
+
   private final LeadershipPeriod period;
   private final JobStore store;
 
@@ -55,7 +60,7 @@ public final class LogRecovery {
    */
   public CompletableFuture<Optional<Deployment.Base>> findBase(
       long committedId, long minSkippedId, long maxCheckpointId, IntConsumer attemptListener) {
-    return storeObjects(log -> readComplete(log, minSkippedId, maxCheckpointId))
+    return storeObjects((log, permit) -> readComplete(log, permit, minSkippedId, maxCheckpointId))
         .thenCompose(
             _ ->
                 period.callStore(
@@ -69,7 +74,7 @@ public final class LogRecovery {
   CompletableFuture<?> storeCheckpoint(Deployment.Base checkpoint) {
     return CheckpointLogs.isUsed(deployment)
         ? storeObjects(
-            log -> LogTail.readCheckpoint(store.getObjectStore(), log, deployment, checkpoint))
+            (log, permit) -> LogTail.readCheckpoint(store.getObjectStore(), log, deployment, checkpoint, permit))
         : CompletableFuture.completedFuture(null);
   }
 
@@ -158,11 +163,11 @@ public final class LogRecovery {
         .orElse("");
   }
 
-  private Map<String, byte[]> readComplete(CheckpointLog log, long minSkippedId, long maxId)
+  private Map<String, byte[]> readComplete(CheckpointLog log, LogReadPermit permit, long minSkippedId, long maxId)
       throws IOException {
     for (long lastId = maxId; ; ) {
       Map<String, byte[]> objects =
-          LogTail.readNewest(store.getObjectStore(), log, deployment, lastId);
+          LogTail.readNewest(store.getObjectStore(), log, deployment, lastId, permit);
       try {
         store.checkReferences(deployment, objects);
         return objects;
@@ -176,15 +181,17 @@ public final class LogRecovery {
     }
   }
 
-  private CompletableFuture<?> storeObjects(LogAction<Map<String, byte[]>> reader) {
+  private CompletableFuture<?> storeObjects(LogReader reader) {
+    LogReadPermit permit = store.createLogReadPermit();
     return period
-        .callStore(() -> applyAction(reader))
+        .callStore(() -> applyAction(log -> reader.readObjects(log, permit)))
         .thenCompose(
             objects ->
                 CompletableFuture.allOf(
                     objects.entrySet().stream()
                         .map(object -> putObject(object.getKey(), object.getValue()))
-                        .toArray(CompletableFuture<?>[]::new)));
+                        .toArray(CompletableFuture<?>[]::new)))
+        .whenComplete((_, _) -> permit.releasePermit());
   }
 
   private <T> T applyAction(LogAction<T> action) throws IOException {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ public final class JobStore {
 
   private final ObjectStore store;
   private final RecordStore records;
+  private final Semaphore largeLogReads = new Semaphore(1, true);
   private final List<LogTransportProvider> logProviders = new ArrayList<>();
 
   /** Uses the checkpoint logs on the class path. */
@@ -86,6 +88,10 @@ public final class JobStore {
 
   public CheckpointLog openLog(JobSpec job) {
     return CheckpointLogs.openLog(logProviders, job);
+  }
+
+  public LogReadPermit createLogReadPermit() {
+    return new LogReadPermit(largeLogReads);
   }
 
   /**

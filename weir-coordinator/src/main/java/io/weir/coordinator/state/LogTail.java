@@ -26,9 +26,11 @@ public final class LogTail {
 
   private final Deployment deployment;
   private final long maxCheckpointId;
+  private final LogReadPermit permit;
   private final LoggedCheckpoints checkpoints = new LoggedCheckpoints();
 
-  private LogTail(Deployment deployment, long maxCheckpointId) {
+  private LogTail(Deployment deployment, long maxCheckpointId, LogReadPermit permit) {
+    this.permit = permit;
     this.deployment = deployment;
     this.maxCheckpointId = maxCheckpointId;
   }
@@ -38,7 +40,7 @@ public final class LogTail {
    * maxCheckpointId} in the store.
    */
   public static Map<String, byte[]> readNewest(
-      ObjectStore store, CheckpointLog log, Deployment deployment, long maxCheckpointId)
+      ObjectStore store, CheckpointLog log, Deployment deployment, long maxCheckpointId, LogReadPermit permit)
       throws IOException {
     List<LogBinding> bindings = LogBinding.listBindings(store, deployment);
     Set<String> logIds = LogBinding.selectLogIds(bindings);
@@ -46,14 +48,14 @@ public final class LogTail {
       return Map.of();
     }
     // A failed append can take effect late, so any record may be the newest.
-    var tail = new LogTail(deployment, maxCheckpointId);
+    var tail = new LogTail(deployment, maxCheckpointId, permit);
     log.readObjects(skipEarlierRecords(fetchValidRange(log, logIds), bindings), tail::addFragment);
     return tail.selectObjects();
   }
 
   /** Returns, by name, the objects that complete {@code checkpoint} in the store. */
   public static Map<String, byte[]> readCheckpoint(
-      ObjectStore store, CheckpointLog log, Deployment deployment, Deployment.Base checkpoint)
+      ObjectStore store, CheckpointLog log, Deployment deployment, Deployment.Base checkpoint, LogReadPermit permit)
       throws IOException {
     int objectCount = checkpoint.placement().countObjects();
     String prefix =
@@ -63,7 +65,7 @@ public final class LogTail {
         store.listObjects(prefix, "").stream()
             .filter(object -> StoreLayout.parseLastNumber(object.name()) < objectCount)
             .count();
-    var tail = new LogTail(deployment, checkpoint.checkpointId());
+    var tail = new LogTail(deployment, checkpoint.checkpointId(), permit);
     if (storedCount < objectCount) {
       log.readObjects(
           skipEarlierRecords(fetchRange(log), LogBinding.listBindings(store, deployment)),
@@ -76,6 +78,7 @@ public final class LogTail {
     long checkpointId = StoreLayout.parseCheckpointId(name);
     if (CheckpointIds.getAttempt(checkpointId) == deployment.attempt()
         && checkpointId <= maxCheckpointId) {
+      permit.addBytes(content.length);
       checkpoints.addFragment(name, content);
       // One checkpoint is in flight at a time, so the one before a fragment's is durable.
       checkpoints.discardBefore(checkpointId - 1);

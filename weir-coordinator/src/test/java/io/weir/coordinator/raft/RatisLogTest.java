@@ -96,6 +96,24 @@ class RatisLogTest {
   }
 
   @Test
+  void confirmsCommitsOnlyWithMajorityAndBeforeTheirFence() throws Exception {
+    String leaderId = waitForLeader();
+    long term = replicas.get(leaderId).log().getLeaderTerm();
+    assertThat(confirmCommit(leaderId, term, 2)).isTrue();
+    assertThat(getCommittedId(leaderId)).isEqualTo(2);
+
+    MemoryNetwork isolated = networks.remove(leaderId);
+    assertThat(confirmCommit(leaderId, term, 3)).isFalse();
+    assertThat(getCommittedId(leaderId)).isEqualTo(2);
+
+    networks.put(leaderId, isolated);
+    appendEntry(new LogEntry.Fence(Fixtures.JOB_ID, 1));
+    String nextId = waitForLeader();
+    var _ = confirmCommit(nextId, replicas.get(nextId).log().getLeaderTerm(), 4);
+    assertThat(getCommittedId(nextId)).isLessThan(3);
+  }
+
+  @Test
   void replicatesAndReloadsARecordAboveTheDefaultLimitOfRatis() throws Exception {
     RegionRecord record = Fixtures.createRecord(2, 1);
     var error = new JobError("x".repeat(5 << 20), "", "", "", true);
@@ -322,6 +340,11 @@ class RatisLogTest {
   private void commitCheckpoint(long checkpointId) throws Exception {
     appendEntry(new LogEntry.Commit(Fixtures.JOB_ID, checkpointId));
     waitUntil(() -> replicas.keySet().stream().allMatch(id -> getCommittedId(id) == checkpointId));
+  }
+
+  private boolean confirmCommit(String id, long term, long checkpointId) {
+    var commit = new LogEntry.Commit(Fixtures.JOB_ID, checkpointId);
+    return replicas.get(id).log().confirmCommits(term, List.of(commit)).join();
   }
 
   private void appendEntry(LogEntry entry) throws Exception {

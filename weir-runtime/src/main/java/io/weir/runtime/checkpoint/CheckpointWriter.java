@@ -91,7 +91,7 @@ final class CheckpointWriter {
     logWriter =
         CheckpointLogs.isUsed(context.deployment())
             ? storage.openLogWriter(
-                context.deployment().job(), objectIndex, verifier, context.bufferMemoryBytes())
+                context.deployment().job(), objectIndex, placement.countObjects(), verifier, context.bufferMemoryBytes())
             : null;
   }
 

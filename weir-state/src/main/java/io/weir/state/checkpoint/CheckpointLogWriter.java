@@ -34,11 +34,14 @@ public final class CheckpointLogWriter {
    * @param maxUnstoredBytes limits the blobs that only the log has, which stay in memory
    */
   record Limits(long maxUnstoredBytes, int fragmentBytes) {
+    /** For all workers of a region together, since a recovery holds them on the leader's heap. */
     private static final long MAX_UNSTORED_BYTES = 64 << 20;
 
-    static Limits divideMemory(long bufferMemoryBytes) {
+    static Limits divideMemory(long bufferMemoryBytes, int workerCount) {
       return new Limits(
-          Math.clamp(bufferMemoryBytes / 4, CheckpointLog.MAX_OBJECT_BYTES, MAX_UNSTORED_BYTES),
+          Math.max(
+              CheckpointLog.MAX_OBJECT_BYTES,
+              Math.min(bufferMemoryBytes / 4, MAX_UNSTORED_BYTES / workerCount)),
           Math.clamp(bufferMemoryBytes / 32, 1, CheckpointLog.MAX_OBJECT_BYTES));
     }
   }

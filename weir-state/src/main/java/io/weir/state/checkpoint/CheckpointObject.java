@@ -226,13 +226,17 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
 
   static void writeHeader(long indexOffset, byte[] index, WritableByteChannel channel)
       throws IOException {
+    writeBytes(ByteBuffer.wrap(encodeHeader(indexOffset, index)), channel);
+  }
+
+  static byte[] encodeHeader(long indexOffset, byte[] index) {
     var header = new ByteWriter();
     header.writeInt(FORMAT_VERSION);
     header.writeLong(indexOffset);
     header.writeInt(index.length);
     header.writeInt(Checksums.computeChecksum(index, 0, index.length));
     header.writeInt(Checksums.computeChecksum(header.getArray(), 0, HEADER_CHECKSUM));
-    writeBytes(ByteBuffer.wrap(header.toByteArray()), channel);
+    return header.toByteArray();
   }
 
   /** Writes in pieces, because the JDK copies each through a direct buffer of its size. */

@@ -119,7 +119,7 @@ public final class CheckpointStorage implements JobStorage {
 
   @Override
   public CheckpointLogWriter openLogWriter(
-      JobSpec job, int objectIndex, ReferenceVerifier baseVerifier, long bufferMemoryBytes) {
+      JobSpec job, int objectIndex, int workerCount, ReferenceVerifier baseVerifier, long bufferMemoryBytes) {
     usesCheckpointLog = true;
     var tracker = new ReferenceTracker(baseVerifier, jobId);
     resources.files().setAnnouncer(tracker::announceFiles);
@@ -130,7 +130,7 @@ public final class CheckpointStorage implements JobStorage {
         jobId,
         objectIndex,
         tracker,
-        CheckpointLogWriter.Limits.divideMemory(bufferMemoryBytes));
+        CheckpointLogWriter.Limits.divideMemory(bufferMemoryBytes, workerCount));
   }
 
   @Override

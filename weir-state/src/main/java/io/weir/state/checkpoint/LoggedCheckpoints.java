@@ -1,12 +1,10 @@
 package io.weir.state.checkpoint;
 
-import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.file.Checksums;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -84,7 +82,8 @@ public final class LoggedCheckpoints {
       return null;
     }
     CheckpointObject.Index index = CheckpointObject.parseIndex(record.bytes());
-    var blobs = new ByteWriter();
+    var blobs = new ArrayList<ByteBuffer>();
+    int indexOffset = CheckpointObject.HEADER_BYTES;
     var movedLocations = new HashMap<BlobLocation, BlobLocation>();
     for (BlobLocation location : index.listLocations()) {
       boolean own =
@@ -107,20 +106,19 @@ public final class LoggedCheckpoints {
             CheckpointObject.createLocation(
                 checkpointId,
                 objectIndex,
-                CheckpointObject.HEADER_BYTES + (long) blobs.getPosition(),
+                indexOffset,
                 location.length(),
                 location.checksum()));
-        blobs.writeBytes(source.bytes(), start, location.length());
+        blobs.add(ByteBuffer.wrap(source.bytes(), start, location.length()));
+        indexOffset += location.length();
       }
     }
     byte[] indexBytes =
         CheckpointObject.INDEX_CODEC.toBytes(
             index.mapLocations(location -> movedLocations.getOrDefault(location, location)));
-    int indexOffset = CheckpointObject.HEADER_BYTES + blobs.getPosition();
-    var output = new ByteArrayOutputStream(indexOffset + indexBytes.length);
-    CheckpointObject.writeHeader(indexOffset, indexBytes, Channels.newChannel(output));
-    output.write(blobs.getArray(), 0, blobs.getPosition());
-    output.write(indexBytes);
-    return output.toByteArray();
+    var output = ByteBuffer.allocate(indexOffset + indexBytes.length);
+    output.put(CheckpointObject.encodeHeader(indexOffset, indexBytes));
+    blobs.forEach(output::put);
+    return output.put(indexBytes).array();
   }
 }

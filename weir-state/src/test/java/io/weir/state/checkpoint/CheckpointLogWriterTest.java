@@ -195,6 +195,14 @@ final class CheckpointLogWriterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 16})
+  void limitsTheUnstoredBytesOfAllWorkersTogether(int workerCount) {
+    var limits = CheckpointLogWriter.Limits.divideMemory(1L << 30, workerCount);
+
+    assertThat(workerCount * limits.maxUnstoredBytes()).isEqualTo(64 << 20);
+  }
+
   @Test
   void appendsABlobOnceWhileItsChainIsShort() throws IOException {
     storeDown = true;

@@ -69,4 +69,7 @@ These replace the rules above about consolidations and the three last records:
 
 A wrong guess was that only the commit path used the store. In 5 of the simulator's first 20 outages, a task failed as it read its own waiting records: a spilled blob gave up its local file once a consolidation had it. A region with a log now keeps the file until the blob is released.
 
+A second wrong guess was that the workers' memory is the only limit. A recovery holds the records and the rebuilt objects on the leader's heap of 768 MiB. After an outage in which six workers had each reached 64 MiB and were killed,
+two leaders in turn ran out of memory, which ended the majority. The limit now applies to the region, and one recovery at a time may read more than 4 MiB. One pass over the log for each worker would have kept the higher limit, at a quadratic cost.
+
 Not solved: keyed state is flushed only to the store, so its deltas accumulate during an outage, up to the limit in the manual.

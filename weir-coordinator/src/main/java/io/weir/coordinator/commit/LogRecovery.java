@@ -74,7 +74,8 @@ public final class LogRecovery {
   CompletableFuture<?> storeCheckpoint(Deployment.Base checkpoint) {
     return CheckpointLogs.isUsed(deployment)
         ? storeObjects(
-            (log, permit) -> LogTail.readCheckpoint(store.getObjectStore(), log, deployment, checkpoint, permit))
+            (log, permit) ->
+                LogTail.readCheckpoint(store.getObjectStore(), log, deployment, checkpoint, permit))
         : CompletableFuture.completedFuture(null);
   }
 
@@ -163,8 +164,8 @@ public final class LogRecovery {
         .orElse("");
   }
 
-  private Map<String, byte[]> readComplete(CheckpointLog log, LogReadPermit permit, long minSkippedId, long maxId)
-      throws IOException {
+  private Map<String, byte[]> readComplete(
+      CheckpointLog log, LogReadPermit permit, long minSkippedId, long maxId) throws IOException {
     for (long lastId = maxId; ; ) {
       Map<String, byte[]> objects =
           LogTail.readNewest(store.getObjectStore(), log, deployment, lastId, permit);

@@ -40,7 +40,11 @@ public final class LogTail {
    * maxCheckpointId} in the store.
    */
   public static Map<String, byte[]> readNewest(
-      ObjectStore store, CheckpointLog log, Deployment deployment, long maxCheckpointId, LogReadPermit permit)
+      ObjectStore store,
+      CheckpointLog log,
+      Deployment deployment,
+      long maxCheckpointId,
+      LogReadPermit permit)
       throws IOException {
     List<LogBinding> bindings = LogBinding.listBindings(store, deployment);
     Set<String> logIds = LogBinding.selectLogIds(bindings);
@@ -55,7 +59,11 @@ public final class LogTail {
 
   /** Returns, by name, the objects that complete {@code checkpoint} in the store. */
   public static Map<String, byte[]> readCheckpoint(
-      ObjectStore store, CheckpointLog log, Deployment deployment, Deployment.Base checkpoint, LogReadPermit permit)
+      ObjectStore store,
+      CheckpointLog log,
+      Deployment deployment,
+      Deployment.Base checkpoint,
+      LogReadPermit permit)
       throws IOException {
     int objectCount = checkpoint.placement().countObjects();
     String prefix =

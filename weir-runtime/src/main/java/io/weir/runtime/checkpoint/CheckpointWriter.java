@@ -91,7 +91,11 @@ final class CheckpointWriter {
     logWriter =
         CheckpointLogs.isUsed(context.deployment())
             ? storage.openLogWriter(
-                context.deployment().job(), objectIndex, placement.countObjects(), verifier, context.bufferMemoryBytes())
+                context.deployment().job(),
+                objectIndex,
+                placement.countObjects(),
+                verifier,
+                context.bufferMemoryBytes())
             : null;
   }
 

@@ -119,7 +119,11 @@ public final class CheckpointStorage implements JobStorage {
 
   @Override
   public CheckpointLogWriter openLogWriter(
-      JobSpec job, int objectIndex, int workerCount, ReferenceVerifier baseVerifier, long bufferMemoryBytes) {
+      JobSpec job,
+      int objectIndex,
+      int workerCount,
+      ReferenceVerifier baseVerifier,
+      long bufferMemoryBytes) {
     usesCheckpointLog = true;
     var tracker = new ReferenceTracker(baseVerifier, jobId);
     resources.files().setAnnouncer(tracker::announceFiles);

@@ -65,7 +65,11 @@ public interface JobStorage {
    * @param baseVerifier one for the attempt's base, which has verified nothing
    */
   CheckpointLogWriter openLogWriter(
-      JobSpec job, int objectIndex, int workerCount, ReferenceVerifier baseVerifier, long bufferMemoryBytes);
+      JobSpec job,
+      int objectIndex,
+      int workerCount,
+      ReferenceVerifier baseVerifier,
+      long bufferMemoryBytes);
 
   /** Like {@link #openLogWriter}, for the attempt's collector. */
   CheckpointLogTrimmer openLogTrimmer(JobSpec job);

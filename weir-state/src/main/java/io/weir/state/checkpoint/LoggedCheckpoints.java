@@ -104,11 +104,7 @@ public final class LoggedCheckpoints {
         movedLocations.put(
             location,
             CheckpointObject.createLocation(
-                checkpointId,
-                objectIndex,
-                indexOffset,
-                location.length(),
-                location.checksum()));
+                checkpointId, objectIndex, indexOffset, location.length(), location.checksum()));
         blobs.add(ByteBuffer.wrap(source.bytes(), start, location.length()));
         indexOffset += location.length();
       }

@@ -44,6 +44,8 @@ at its first record, and had optimized them 0.8 to 1.4 s later on four cores. Th
 Three things failed at first. A dry run at the job's start read no record, so it now repeats until one has read a million. One that followed the loading of a JAR found its checkpoint collected, so it starts with the next round.
 And its links did not split bundles, which the receiver then read as a watermark.
 
+With dry runs, on 16 engine cores and with a checkpoint log, the three figures were 448, 837 and 901 ms. The machine differed too, so the gain of the dry run alone is unknown.
+
 ## The sink's claim
 
 A shard's claim is about 30 sequential requests, and took 344 to 425 ms in that run. Ten of them checked the markers of five producers one after another; four of those checks now overlap.
@@ -55,3 +57,9 @@ With TLS and SASL across zones the share will be larger; that was not measured.
 ## Updates
 
 An update halted a small region for up to 3 s while `main` emptied its channels or published a window close. It is now released after 0.5 s, and halts again once `main` is ready.
+
+## Open
+
+- **A kill misses its target,** with 448 ms. The verdict came after 36 ms, the deployment after 198, the first commit after 259 and the claims after 399. The leader's step, which reads the checkpoint log, took 73 and 91 ms in the same run's later failovers, and 162 in this first one.
+- A silent leader cost 1,448 ms, although in the silent zone a new leader gave its first verdict after 868. The cause of the difference is unknown.
+- At 500,000 readings/s, a rescale and an added worker still read 8 to 15 MB per worker after the switch, near a window close. A restarted load is the likely cause.

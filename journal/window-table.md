@@ -46,6 +46,19 @@ With 4,096 meters per store, which fit the cache, a get and a put took 228, 267 
 **Roofline.** Under the same load, a loop of independent random loads took 16 ns for a slot and 32 for an entry of 81 bytes, and a copy of an entry 5. An update makes three copies, with its before-image.
 With about 20 for the merge, that is 85 ns, so the update is at about twice its roofline. In its profile, the prefetch is 47%, the insertion, the write and the before-image 22%, and the merge 14%.
 
+### A small replay gains nothing
+
+`benchmarks/grid efficiency --rate 400000 --readings 12000000` with one worker, one region and two cores for the engine, on 3031a9f4 with only these changes. All runs were exact.
+
+| thousand readings per CPU-second | 3031a9f4 | with these changes |
+| --- | --- | --- |
+| cold | 367, 415, 409 | 354, 394, 380 |
+| warm | 573, 596, 641 | 596, 608, 621 |
+
+The cold runs are 3 to 7% slower. In one profile of each, the window operator took 188 and 175 ns per reading, and the JIT compiler 521 and 591.
+These 1.6 million meters fit in memory either way, and the former prefetch took only 37 ns, probably because the combiners emit their keys in the order of insertion.
+The live job with 8 million meters was not timed with these changes alone.
+
 ## Wrong guesses
 
 - **The allocator's tunable gives huge pages.** With `glibc.malloc.hugetlb=1`, only 47 MB beside the heap were huge pages. Blocks of 2 MiB are now aligned mappings with `madvise`, after which about 300 MB were.

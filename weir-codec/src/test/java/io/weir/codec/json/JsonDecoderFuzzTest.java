@@ -175,6 +175,20 @@ class JsonDecoderFuzzTest {
   }
 
   @Test
+  void adoptsNoWidthThatAnEighthOfTheDocumentsLack() {
+    var compact = new WidthSpecializingDecoder(general, ORDER);
+    byte[] common = formatWidths(List.of(9, 6, 13, 4, 6));
+    byte[] rare = formatWidths(List.of(9, 6, 13, 3, 6));
+    var buffer = new byte[128 * 1024];
+    for (int start = 0; start < 100_000; start++) {
+      byte[] document = random.nextInt(8) == 0 ? rare : common;
+      System.arraycopy(document, 0, buffer, start, document.length);
+      assertThat(compact.decodeDocument(buffer, start, start + document.length)).isNotNull();
+    }
+    assertThat(compact.getUsualWidths()).containsExactly(9, 6, 13, CompactCompiler.ANY_WIDTH, 6);
+  }
+
+  @Test
   void decodesNestedRecordsLikeWholeDocuments() {
     record Envelope(List<Reading> readings, int last) {}
     Decoder<Envelope> envelopes = Json.createDecoder(Envelope.class, JsonNaming.SNAKE_CASE);

@@ -26,6 +26,7 @@ snapshot. The limits merge up the checkpoint tree and return with the next trigg
 | keep the rate from before a pause | passes that test |
 | compare the lowest time of the partitions with a backlog | paused a task whose second partition was not yet fetched. The join filled its 256 MiB and waited for 9 s: 2.0 instead of 4.6 million readings/s in one run of three |
 | compare the lowest time of all partitions | chosen |
+| derive the lead from the latest interval alone | When that fell from 700 to 25 ms for a moment, two equally fast tasks paused each other again, and read 350 instead of 500 records/s in the simulator. The largest advance now holds for 3 s. |
 
 No limit exists before the first checkpoint, and the task that sets it is exempt. So a source can still lead by what it reads in about two intervals, whatever the backlog's length.
 Partitions within one task are aligned only by their reader: Kafka's by batch timestamps, and files not at all.

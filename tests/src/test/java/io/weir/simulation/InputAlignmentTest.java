@@ -121,6 +121,21 @@ final class InputAlignmentTest {
     assertThat(versions.offset).isEqualTo(RECORD_COUNT);
   }
 
+  /** The checkpoint interval falls from 700 to 25 ms several times in this run. */
+  @Test
+  void pausesNeitherOfTwoEquallyFastBacklogs() {
+    slow.endOffset = 100;
+    startJob(false);
+    queue.runUntil(6_000, () -> false);
+    long startOffset = fast.offset;
+    int durationMillis = 15_000;
+
+    queue.runUntil(durationMillis, () -> false);
+
+    assertThat(fast.offset - startOffset)
+        .isGreaterThan(fast.recordsPerPoll * durationMillis / POLL_INTERVAL_MILLIS * 9L / 10);
+  }
+
   private void startJob(boolean broadcast) {
     var cluster =
         new SimulatedCluster(queue, directory, (_, commits, _) -> createJob(commits, broadcast));

@@ -34,6 +34,7 @@ final class BacklogAlignment {
   private final SourceAlignment rule;
   private final Scheduler scheduler;
   private final Runnable wakeUp;
+  private final PeakProgress backlogProgress = new PeakProgress();
 
   private long previousBacklogTime = Times.END;
   private long previousMaxTime = Times.UNKNOWN;
@@ -43,7 +44,6 @@ final class BacklogAlignment {
   private long reportedLimit = Times.END;
   private long limit = Times.END;
   private long limitNanos;
-  private long progressMillis;
   private boolean paused;
   private boolean pausedSinceReport;
 
@@ -78,10 +78,11 @@ final class BacklogAlignment {
     }
     long minLeadMillis = previousBacklogTime == Times.END ? INITIAL_LEAD_MILLIS : MIN_LEAD_MILLIS;
     // A rate that a pause has lowered would let two equally fast tasks pause each other in turn.
-    progressMillis =
-        Math.max(
-            pausedSinceReport ? progressMillis : 0,
-            backlogTime == Times.END ? 0 : backlogTime - previousBacklogTime);
+    long progressMillis =
+        backlogProgress.recordProgress(
+            backlogTime == Times.END ? 0 : backlogTime - previousBacklogTime,
+            pausedSinceReport,
+            nowNanos);
     pausedSinceReport = paused;
     previousRecordCount = recordCount;
     previousBacklogTime = backlogTime;

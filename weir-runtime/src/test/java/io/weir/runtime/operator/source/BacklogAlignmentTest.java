@@ -41,6 +41,16 @@ final class BacklogAlignmentTest {
   }
 
   @Test
+  void keepsItsLeadThroughShortIntervalsUntilThePeakExpires() {
+    var _ = reportSlowestTime(0, 1);
+    assertThat(reportSlowestTime(100_000, 2)).isEqualTo(500_000);
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(25);
+    assertThat(reportSlowestTime(101_000, 3)).isEqualTo(501_000);
+    nowNanos += TimeUnit.SECONDS.toNanos(3);
+    assertThat(reportSlowestTime(111_000, 4)).isEqualTo(151_000);
+  }
+
+  @Test
   void resumesIfNoFurtherLimitArrives() {
     alignment.applyLimits(LIMITS);
     assertThat(alignment.mustPause(900_000)).isTrue();

@@ -125,7 +125,11 @@ final class WidthSpecializingDecoder implements CompactDecoder {
     return countByWidth.entrySet().stream()
         .filter(
             entry ->
-                entry.getKey() <= CompactCompiler.MAX_WIDTH && entry.getValue() >= (entry.getKey().equals(usualWidths.get(position)) ? MIN_EQUAL_COUNT : MIN_NEW_EQUAL_COUNT))
+                entry.getKey() <= CompactCompiler.MAX_WIDTH
+                    && entry.getValue()
+                        >= (entry.getKey().equals(usualWidths.get(position))
+                            ? MIN_EQUAL_COUNT
+                            : MIN_NEW_EQUAL_COUNT))
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(CompactCompiler.ANY_WIDTH);

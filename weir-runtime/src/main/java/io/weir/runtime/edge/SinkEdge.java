@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
+import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.protocol.job.JobPlan;
@@ -63,7 +64,9 @@ final class SinkEdge extends OutputEdge {
     encoder = ((Sink<Object>) sink).createEncoder();
     record = setup.context().record();
     maxInputBytes =
-        Math.min(MAX_CHUNK_INPUT_BYTES, setup.context().memoryBytes() / channels.length);
+        Math.min(
+            MAX_CHUNK_INPUT_BYTES,
+            setup.context().memoryBytes() / countSinkEdges(setup) / channels.length);
     mode = selectMode(setup);
     fixedShard = setup.getPlannedEdge().routing() == JobPlan.Routing.FIRST_SHARD ? 0 : -1;
     boolean packsBursts = mode == Mode.CHUNKS_OR_BARE_RECORDS;
@@ -124,6 +127,17 @@ final class SinkEdge extends OutputEdge {
       }
     }
     return false;
+  }
+
+  /** Counts the task's edges of this class, whose buffers share its memory. */
+  private static long countSinkEdges(EdgeSetup setup) {
+    return setup.graph().getEdges().stream()
+        .filter(
+            edge ->
+                edge.sourceVertex() == setup.getEdge().sourceVertex()
+                    && edge.consumer().operation() instanceof Operation.Write<?> write
+                    && write.sink().isKeyed())
+        .count();
   }
 
   private Mode selectMode(EdgeSetup setup) {

@@ -95,6 +95,23 @@ final class OutputEdgeMemoryTest {
   }
 
   @Test
+  void dividesTheMemoryOfATaskAmongItsSinks() {
+    int sinkCount = 4;
+    Job job =
+        (graph, _) -> {
+          SourceStream<String> texts = graph.readFrom("source", TestTasks.createSource());
+          for (int index = 0; index < sinkCount; index++) {
+            texts.writeTo("sink" + index, createSink());
+          }
+        };
+    OutputEdge edge = createEdge(job, 0, MEMORY_BYTES);
+
+    edge.accept("x".repeat(MEMORY_BYTES / sinkCount));
+
+    assertThat(bufferLengths).hasSize(1);
+  }
+
+  @Test
   void countsBufferedSinkRecordsAsOutput() {
     OutputEdge edge = createEdge(SINK_EDGE);
     long initialBytes = edge.estimateOutputBytes();

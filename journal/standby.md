@@ -25,6 +25,7 @@ Heartbeats could not serve: they pass through a mailbox on the event loops, and 
 - A new sender starts with an assumed gap of 500 ms. Without it, the shortest timeout applied just when a process compiles most.
 - Ratis's follower sleeps for an election timeout and only then checks for silence, so 1.2 to 1.6 s became up to 3.2 s. Lower timeouts would also make a loaded leader step down.
   The replicas use the same keepalives instead, and the election that a killed leader already caused. It skips the pre-vote, so a majority must report the silence first.
+  The candidate also writes a probe to the store. A vote needs the store, so during an outage its term deposed a briefly paused leader, and no successor could be elected.
 
 **Mistake.** The first verdict expired only the worker that it named. In a silent zone the region had two workers, and the second was replaced 2.9 s after the first. A verdict now expires every worker whose keepalive is overdue.
 

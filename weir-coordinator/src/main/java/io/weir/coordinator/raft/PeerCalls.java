@@ -109,8 +109,7 @@ final class PeerCalls {
         Network.RAFT_PROTOCOL,
         (sender, message) -> {
           zonesById.put(sender.id(), sender.zone());
-          Envelope envelope =
-              CODEC.readValue(new ByteReader().wrapRange(message, 1, message.length - 1));
+          Envelope envelope = decodeEnvelope(message);
           if (envelope.kind() == Kind.REPLY || envelope.kind() == Kind.ERROR) {
             calls.getOrDefault(envelope.callId(), new CompletableFuture<>()).complete(envelope);
           } else if (envelope.kind() == Kind.KEEPALIVE) {
@@ -166,6 +165,10 @@ final class PeerCalls {
       return new Envelope(
           Kind.ERROR, request.callId(), exception.toString().getBytes(StandardCharsets.UTF_8));
     }
+  }
+
+  static Envelope decodeEnvelope(byte[] message) {
+    return CODEC.readValue(new ByteReader().wrapRange(message, 1, message.length - 1));
   }
 
   private void sendEnvelope(String peerId, Envelope envelope) {

@@ -6,6 +6,7 @@ import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.KeepaliveHistory;
+import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.control.StallMeter;
 import io.weir.protocol.job.StoredFormat;
 import io.weir.protocol.net.Link;
@@ -14,6 +15,7 @@ import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.PeerListener;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -69,6 +72,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private final Scheduler scheduler;
   private final ReplicatedState state;
+  private final ObjectStore store;
   private final PeerCalls calls;
   private final LinkRpc rpc;
   private final LogWitness witness;
@@ -132,6 +136,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       throws IOException {
     this.scheduler = scheduler;
     this.state = state;
+    this.store = store;
     String id = network.getLocalAddress().id();
     witness = new LogWitness(store, id);
     stateMachine = new LogStateMachine(state, witness.getCurrentTerm());
@@ -188,7 +193,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           @Override
           public void handleLinkFailure(Link link, boolean processEnded) {
             if (processEnded && isFollowerOf(link.getPeer().id())) {
-              startReplacement(link.getPeer().id());
+              startReplacement(link.getPeer().id(), () -> true);
             }
           }
         });
@@ -308,27 +313,43 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     boolean silent = info.isFollower() && monitor.isSilent(leaderId);
     calls.sendKeepalives(silent ? leaderId : LeaderMonitor.NO_SUSPECT);
     if (silent && monitor.isSuspectedByMajority(leaderId)) {
-      startReplacement(leaderId);
+      startReplacement(leaderId, () -> probeStore() && monitor.isSilent(leaderId));
     }
     scheduler.scheduleAction(
         TimeUnit.MILLISECONDS.toNanos(KeepaliveHistory.INTERVAL_MILLIS), this::exchangeKeepalives);
   }
 
-  private void startReplacement(String leaderId) {
+  /**
+   * A candidate's term deposes a leader that was only paused, and without the store no replica could
+   * vote for a successor. Returns true if a write has succeeded. Blocks.
+   */
+  private boolean probeStore() {
+    try {
+      var _ = StoreProbe.writeProbe(store, calls.getLocalId());
+      return true;
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private void startReplacement(String leaderId, BooleanSupplier precondition) {
     if (replacingLeader.compareAndSet(false, true)) {
       scheduler.executeBlocking(
           () -> {
-            replaceLeader(leaderId);
-            replacingLeader.set(false);
+            try {
+              replaceLeader(leaderId, precondition);
+            } finally {
+              replacingLeader.set(false);
+            }
           });
     }
   }
 
   /**
    * Skips the election timeout for a leader that has ended or is silent. Only the survivor with the
-   * longest log stands, so that the vote is not split.
+   * longest log stands, so that the vote is not split, and only if {@code precondition} holds.
    */
-  private void replaceLeader(String leaderId) {
+  private void replaceLeader(String leaderId, BooleanSupplier precondition) {
     try {
       var entries =
           new TreeMap<>(
@@ -340,6 +361,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       if (Collections.max(entries.entrySet(), Map.Entry.comparingByValue())
               .getKey()
               .equals(calls.getLocalId())
+          && precondition.getAsBoolean()
           && isFollowerOf(leaderId)) {
         server.startLeaderElection(
             RaftProtos.StartLeaderElectionRequestProto.newBuilder()

@@ -9,6 +9,7 @@ import io.weir.protocol.net.TransportScope;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 
 /** Delivers messages to the running node of the same id, and drops the others. */
 final class MemoryNetwork implements Network {
@@ -16,6 +17,9 @@ final class MemoryNetwork implements Network {
   private final List<PeerListener> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, MemoryNetwork> nodesById;
   private volatile MessageReceiver receiver = (_, _) -> {};
+
+  /** Selects outgoing messages. */
+  volatile Predicate<byte[]> dropsMessage = _ -> false;
 
   MemoryNetwork(NodeAddress address, Map<String, MemoryNetwork> nodesById) {
     this.address = address;
@@ -48,7 +52,7 @@ final class MemoryNetwork implements Network {
       @Override
       public void sendMessage(byte[] message) {
         MemoryNetwork target = nodesById.get(peer.id());
-        if (target != null && nodesById.containsKey(address.id())) {
+        if (target != null && nodesById.containsKey(address.id()) && !dropsMessage.test(message)) {
           target.receiver.receiveMessage(address, message);
         }
       }

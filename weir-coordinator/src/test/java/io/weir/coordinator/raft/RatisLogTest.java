@@ -44,7 +44,8 @@ class RatisLogTest {
   private record Replica(ThreadScheduler scheduler, RatisLog log, ReplicatedState state) {}
 
   @TempDir Path directory;
-  private final MemoryStore store = new MemoryStore(() -> {});
+  private volatile boolean storeDown;
+  private final MemoryStore store = new MemoryStore(this::checkStoreAccess);
   private final Map<String, MemoryNetwork> networks = new ConcurrentHashMap<>();
   private final Map<String, Replica> replicas = new TreeMap<>();
 
@@ -304,6 +305,29 @@ class RatisLogTest {
         () ->
             log.listReplicas().stream()
                 .allMatch(replica -> replica.caughtUp() != replica.id().equals(leaderId)));
+  }
+
+  @Test
+  void replacesASilentLeaderOnlyOnceTheStoreAllowsAnElection() throws Exception {
+    String leaderId = waitForLeader();
+    RatisLog log = replicas.get(leaderId).log();
+    long term = log.getLeaderTerm();
+    storeDown = true;
+    // Raft's own heartbeats continue, as if the silence were shorter than an election timeout.
+    networks.get(leaderId).dropsMessage =
+        message -> PeerCalls.decodeEnvelope(message).kind() == PeerCalls.Kind.KEEPALIVE;
+
+    Thread.sleep(2500);
+    assertThat(log.getLeaderTerm()).isEqualTo(term);
+
+    storeDown = false;
+    waitUntil(() -> findLeader().filter(id -> !id.equals(leaderId)).isPresent());
+  }
+
+  private void checkStoreAccess() throws IOException {
+    if (storeDown) {
+      throw new IOException("injected outage of the store");
+    }
   }
 
   private void startReplica(String id, String directoryName) throws IOException {

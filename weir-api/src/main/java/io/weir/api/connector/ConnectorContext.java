@@ -7,7 +7,9 @@ package io.weir.api.connector;
  * @param jobId unique to one submission: a later job of the same name has another id
  * @param jobSequence greater for each later submission, so that (jobSequence, attempt) orders all
  *     writers of one job name
- * @param attempt raised at every rollback or change of placement
+ * @param attempt raised at every rollback or change of placement. It is 0 in a warm-up, whose
+ *     reader can be polled beside the running one and is never acknowledged. Such a reader must not
+ *     fence another.
  * @param memoryBytes the buffer memory that this reader or writer may hold
  * @param declaredRegion the name of the operator's region, or "" in the main one. A server's quota
  *     for the main region should not throttle another.

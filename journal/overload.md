@@ -41,6 +41,8 @@ The second grew without bound, since a larger share itself made room in the queu
 
 Busy time cannot tell a wait for a processor from a blocking user function, and neither can CPU time. The kernel's run-queue delay can, so workers report that.
 The lag omits records that wait for versions: a job whose versions have a heartbeat every 500 ms would otherwise be throttled for ever.
+So was a job whose declared region had exhausted its own quota: 300 of 300 s in the simulator. A throttle for fetches now ends after 10 s without a fall of the lag, and is tried again a minute later.
+Comparing read rates with and without the throttle would also release `main` during a slow catch-up, but needs an unthrottled measurement of a region that lags. It was not built.
 
 ## One controller
 
@@ -62,6 +64,7 @@ It catches a placer that ignores a reassignment, and a target without room. It m
 
 The leader measures its stalls as a worker does, and a follower without any takes over. Ratis has no way to exclude a candidate at run time, except by a configuration change. So a starved replica fails its own pre-votes for two election timeouts.
 It then stands, since it may be the only one with all committed entries.
+Where leading itself starved each replica, the simulator counted 21 handovers in a minute. A replica that has handed over now offers no relief for 5 minutes, which leaves 2.
 
 ## Misses
 

@@ -97,6 +97,33 @@ final class OverloadSimulationTest {
   }
 
   @Test
+  void endsAThrottleUnderWhichTheFetchesStillFallBehind() {
+    var scenario = new LoadScenario(5, 10, 2);
+    ScriptedLoad main = scenario.listWorkers(scenario.getMainRegion()).getFirst().load;
+    // The declared region has a quota of its own, however many workers it gets.
+    scenario.updateLoads(load -> load.maxReadRate = 50_000);
+    int throttledSeconds = 0;
+    for (int second = 0; second < 300; second++) {
+      scenario.cluster.advanceClock(1000);
+      throttledSeconds += main.throttleShare < 0.1 ? 1 : 0;
+    }
+    assertThat(throttledSeconds).isBetween(20, 75);
+  }
+
+  @Test
+  void keepsALeaderOnceTheLeadershipHasStarvedEachReplica() {
+    var scenario = new LoadScenario(5, 12, 2);
+    SimulatedRaft raft = scenario.cluster.raft;
+    int handoverCount = 0;
+    for (int count = 0; count < 300; count++) {
+      String leaderId = raft.getLeaderId();
+      scenario.starveNode(leaderId, 200);
+      handoverCount += raft.getLeaderId().equals(leaderId) ? 0 : 1;
+    }
+    assertThat(handoverCount).isEqualTo(2);
+  }
+
+  @Test
   void leavesAStarvedWorkerOfAWideRegionOnlyIfThatLasts() {
     var scenario = new LoadScenario(5, 12, 2);
     scenario.starveNode("worker-1", 10_000);

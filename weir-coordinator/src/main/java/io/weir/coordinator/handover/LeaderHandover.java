@@ -53,6 +53,9 @@ public final class LeaderHandover {
   /** A follower that has stalled more recently may share the cause of the leader's starvation. */
   private static final long MIN_NORMAL_MILLIS = 3000;
 
+  /** Limits the elections if the leader's own work starves each replica that leads. */
+  private static final long RELIEF_INTERVAL_MILLIS = 300_000;
+
   sealed interface Message {}
 
   /**
@@ -107,6 +110,7 @@ public final class LeaderHandover {
   private long lastStallMillis = Long.MIN_VALUE;
   private long starvationStartMillis = Long.MAX_VALUE;
   private long nextStarvationMillis = Long.MIN_VALUE;
+  private long nextReliefMillis = Long.MIN_VALUE;
   private long nextReportMillis = Long.MIN_VALUE;
   private long nextHandoverMillis = Long.MIN_VALUE;
 
@@ -168,7 +172,8 @@ public final class LeaderHandover {
   }
 
   private void handleStarvation(NodeAddress leader) {
-    if (lastStallMillis < workers.getMillis() - MIN_NORMAL_MILLIS) {
+    long nowMillis = workers.getMillis();
+    if (lastStallMillis < nowMillis - MIN_NORMAL_MILLIS && nowMillis >= nextReliefMillis) {
       probeStore(() -> sendMessage(leader, new Relief(workers.countReachable())));
     }
   }
@@ -177,6 +182,7 @@ public final class LeaderHandover {
   private void handleRelief(String replicaId, Relief relief) {
     if (isStarvedLeader() && 2 * relief.workerCount() >= workers.countReachable()) {
       starvationStartMillis = Long.MAX_VALUE;
+      nextReliefMillis = workers.getMillis() + RELIEF_INTERVAL_MILLIS;
       LOGGER.warn(
           "replica={} takes over, since this leader runs less than a third of the time", replicaId);
       log.transferLeadership(replicaId);

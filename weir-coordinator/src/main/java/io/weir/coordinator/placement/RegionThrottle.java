@@ -41,13 +41,38 @@ final class RegionThrottle {
   /** A third of the time after which a limit lapses on a worker. */
   private static final long REPETITION_MILLIS = 500;
 
+  /** A throttle under which the lag does not fall in this time frees no fetches. */
+  private static final long TRIAL_MILLIS = 10_000;
+
+  /** After such a trial, the region's wait for fetches causes no throttle for this long. */
+  private static final long RETRY_DELAY_MILLIS = 60_000;
+
   /** The latest window of a declared region's attempt. */
   private static final class Sibling {
     final LoadMeter meter;
     long laggingUntilMillis = Long.MIN_VALUE;
+    long nextTrialMillis = Long.MIN_VALUE;
+
+    /** {@link Long#MAX_VALUE} between trials. */
+    private long trialEndMillis = Long.MAX_VALUE;
+
+    private double trialStartLag;
 
     Sibling(LoadMeter meter) {
       this.meter = meter;
+    }
+
+    /** Detects fetches that have another limit than the main region, such as their own quota. */
+    void advanceTrial(RegionLoad load, boolean throttled, long nowMillis) {
+      if (!throttled) {
+        trialEndMillis = Long.MAX_VALUE;
+      } else if (trialEndMillis == Long.MAX_VALUE || nowMillis >= trialEndMillis) {
+        if (nowMillis >= trialEndMillis && load.waitsForInput() && load.getLag() >= trialStartLag) {
+          nextTrialMillis = nowMillis + RETRY_DELAY_MILLIS;
+        }
+        trialEndMillis = nowMillis + TRIAL_MILLIS;
+        trialStartLag = load.getLag();
+      }
     }
   }
 
@@ -113,9 +138,10 @@ final class RegionThrottle {
               : new Sibling(new LoadMeter(workers, declared, 0));
       current.put(id, sibling);
       if (sibling.meter.measureWindow() instanceof RegionLoad load) {
+        sibling.advanceTrial(load, share <= FIRST_SHARE, nowMillis);
+        boolean competesForFetches = load.waitsForInput() && nowMillis >= sibling.nextTrialMillis;
         boolean lagging =
-            load.lagsBy(MAX_LAG_SECONDS)
-                && (load.waitsForInput() || competesForCpu(declared, load));
+            load.lagsBy(MAX_LAG_SECONDS) && (competesForFetches || competesForCpu(declared, load));
         sibling.laggingUntilMillis = lagging ? nowMillis + LAG_TIMEOUT_MILLIS : Long.MIN_VALUE;
         needsLowerShare |= lagging && load.estimateCatchUpSeconds() > MAX_CATCH_UP_SECONDS;
       }

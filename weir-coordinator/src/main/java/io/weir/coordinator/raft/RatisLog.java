@@ -6,8 +6,8 @@ import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.KeepaliveHistory;
-import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.control.StallMeter;
+import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.job.StoredFormat;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
@@ -320,8 +320,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   /**
-   * A candidate's term deposes a leader that was only paused, and without the store no replica could
-   * vote for a successor. Returns true if a write has succeeded. Blocks.
+   * A candidate's term deposes a leader that was only paused, and without the store no replica
+   * could vote for a successor. Returns true if a write has succeeded. Blocks.
    */
   private boolean probeStore() {
     try {

@@ -15,6 +15,7 @@ import io.weir.protocol.job.StoreLayout;
 import io.weir.simulation.SimulatedCheckpointLogs.Loss;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +84,24 @@ final class CheckpointLogSimulationTest {
     finishJob();
 
     assertThat(cluster.checkpointLogs.countTopics()).isZero();
+  }
+
+  /** Such a region keeps a spill file until its blob is released, even once the store has it. */
+  @SeededTest(seedCount = 8)
+  void leavesNoSpillFileAfterUpdatesThatMoveAJoin(long seed) throws IOException {
+    startJob(seed);
+    var faults = new FaultSchedule(queue, cluster);
+    for (int count = 0; count < 3; count++) {
+      var _ = callLeader(leader -> leader.updateJob("job", faults::drawRelease));
+      queue.runUntil(300, () -> false);
+    }
+    finishJob();
+    queue.runUntil(10_000, () -> false);
+
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.map(file -> file.getFileName().toString()).toList())
+          .noneMatch(name -> name.startsWith("spill-"));
+    }
   }
 
   @SeededTest(seedCount = 4)

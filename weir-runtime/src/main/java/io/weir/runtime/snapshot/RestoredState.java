@@ -23,6 +23,7 @@ public final class RestoredState {
   private final boolean rescaled;
   private final Set<String> readNames = new HashSet<>();
 
+  private List<Blob> ownedBlobs = List.of();
   private Map<String, Long> unresetTimes = Map.of();
   private DownstreamWatermarks downstreamWatermarks = DownstreamWatermarks.NONE;
 
@@ -33,6 +34,17 @@ public final class RestoredState {
 
   public List<TaskSnapshot> getSnapshots() {
     return snapshots;
+  }
+
+  /** Takes over the caller's references to {@code blobs}, which no checkpoint has yet. */
+  public void adoptBlobs(List<Blob> blobs) {
+    ownedBlobs = blobs;
+  }
+
+  /** Call it once the task's operators have retained the blobs that they need. */
+  public void releaseOwnedBlobs() {
+    ownedBlobs.forEach(Blob::releaseBlob);
+    ownedBlobs = List.of();
   }
 
   /** Returns true if the snapshots may hold other tasks' keys and partitions. */

@@ -68,10 +68,8 @@ final class BaseCheckpoint {
     String formerId = findFormerJoinVertex(vertex);
     return formerId.equals(vertex.id())
         ? own
-        : new RestoredState(
-            new JoinRelocation(storage, vertex, task.taskIndex())
-                .relocateState(own.getSnapshots(), readVertex(formerId)),
-            own.isRescaled());
+        : new JoinRelocation(storage, vertex, task.taskIndex())
+            .relocateState(own, readVertex(formerId));
   }
 
   /** Returns the value of {@link RestoredState#getUnresetTimes}. Blocks. */

@@ -211,6 +211,7 @@ final class TaskSlot {
                 channelMemoryBytes,
                 store == null || loading ? null : store.resultNow(),
                 loading ? reserveBytes : 0));
+    restored.releaseOwnedBlobs();
     if (store != null && loading) {
       var _ =
           store.whenComplete((loaded, failure) -> finishLoading(loaded, failure, readyListener));

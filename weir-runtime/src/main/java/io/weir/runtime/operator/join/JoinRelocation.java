@@ -35,11 +35,13 @@ public final class JoinRelocation {
    * Returns the snapshots that the task starts from: {@code own} without the state of any join, the
    * versions of each of the join's {@code former} tasks, and the task's waiting records.
    */
-  public List<TaskSnapshot> relocateState(List<TaskSnapshot> own, List<TaskSnapshot> former) {
+  public RestoredState relocateState(RestoredState own, List<TaskSnapshot> former) {
     var result = new ArrayList<TaskSnapshot>();
-    own.forEach(
-        snapshot ->
-            result.add(RestoredState.removeKeyedOperator(snapshot, TemporalJoinOperator.SECTION)));
+    own.getSnapshots()
+        .forEach(
+            snapshot ->
+                result.add(
+                    RestoredState.removeKeyedOperator(snapshot, TemporalJoinOperator.SECTION)));
     var sorter = new OffsetSorter(storage);
     for (TaskSnapshot snapshot : former) {
       var restored = new RestoredState(List.of(snapshot), false);
@@ -56,7 +58,9 @@ public final class JoinRelocation {
       result.add(finishSnapshot(writer, state.minLookupTime(), List.of(), snapshot.keyedState()));
     }
     result.add(mergeRecords(sorter));
-    return result;
+    var relocated = new RestoredState(result, own.isRescaled());
+    relocated.adoptBlobs(result.getLast().blobs());
+    return relocated;
   }
 
   private void addOwnRecords(byte[] records, OffsetSorter sorter) {

@@ -8,6 +8,7 @@ import io.weir.runtime.TestTasks;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
+import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.TaskSnapshot;
@@ -43,7 +44,11 @@ final class JoinRelocationTest {
         new JobPlan.Vertex("source", JobPlan.VertexKind.SOURCE, 1, 1, List.of(), List.of());
     long nextOffset = 0;
     for (Blob blob :
-        new JoinRelocation(storage, source, 0).relocateState(List.of(), former).getLast().blobs()) {
+        new JoinRelocation(storage, source, 0)
+            .relocateState(new RestoredState(List.of(), false), former)
+            .getSnapshots()
+            .getLast()
+            .blobs()) {
       byte[] records = blob.readBytes();
       for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
         assertThat(Records.getOffset(records, start)).isEqualTo(nextOffset);

@@ -182,7 +182,7 @@ final class WaitingRecords {
     kept = previous;
     int pieceBytes = tailPieces.stream().mapToInt(Blob::getLength).sum();
     while (pieceBytes > unchangedBytes) {
-      pieceBytes -= tailPieces.removeLast().getLength();
+      pieceBytes -= dropLastPiece();
     }
   }
 
@@ -240,6 +240,7 @@ final class WaitingRecords {
 
   void releaseBlobs() {
     listChunks().forEach(chunk -> chunk.blob().releaseBlob());
+    dropTailPieces();
   }
 
   private List<Chunk> listChunks() {
@@ -257,17 +258,29 @@ final class WaitingRecords {
     int start = tailPieces.stream().mapToInt(Blob::getLength).sum();
     if (start < end) {
       while (!tailPieces.isEmpty() && tailPieces.getLast().getLength() < 2 * (end - start)) {
-        start -= tailPieces.removeLast().getLength();
+        start -= dropLastPiece();
       }
       tailPieces.add(context.storage().createBlob(Arrays.copyOfRange(tail.getArray(), start, end)));
     }
+  }
+
+  /** Returns the piece's length. A rollback can turn it into a chunk with a spill file. */
+  private int dropLastPiece() {
+    Blob piece = tailPieces.removeLast();
+    piece.releaseBlob();
+    return piece.getLength();
+  }
+
+  private void dropTailPieces() {
+    tailPieces.forEach(Blob::releaseBlob);
+    tailPieces.clear();
   }
 
   private void sealTail() {
     if (tail.getPosition() > 0) {
       byte[] records = tail.toByteArray();
       tail = clearWriter(tail);
-      tailPieces.clear();
+      dropTailPieces();
       appendRecords(records);
     }
   }

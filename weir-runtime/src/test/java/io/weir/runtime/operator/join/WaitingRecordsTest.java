@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WaitingRecordsTest {
   private static final int CHUNK_BYTES = 4096;
 
+  private int referenceCount;
   private final OperatorContext context = createContext(CHUNK_BYTES);
   private final CurrentRecord record = new CurrentRecord(0);
   private final List<List<Long>> releasedOffsets = List.of(new ArrayList<>(), new ArrayList<>());
@@ -62,6 +64,20 @@ final class WaitingRecordsTest {
     assertThat(releasedOffsets.stream().mapToInt(List::size).sum()).isEqualTo(3000);
   }
 
+  @Test
+  void releasesEachBlobThatItCreates() {
+    var waiting = new WaitingRecords(context, false);
+    for (int time = 0; time < 2000; time++) {
+      appendRecord(waiting, 0, time, time + (time < 1000 ? 5 : 500));
+      waiting.writeRecords(new SnapshotWriter(time + 1, context.storage()), new ArrayList<>());
+      releaseRecords(waiting, time);
+    }
+
+    waiting.releaseBlobs();
+
+    assertThat(referenceCount).isZero();
+  }
+
   /** The released and the kept records have buffers of the tail's size. */
   @ParameterizedTest
   @ValueSource(ints = {256 << 10, 700 << 10, 1400 << 10})
@@ -73,7 +89,7 @@ final class WaitingRecordsTest {
     assertThat(3 * waiting.getTail().getArray().length).isLessThan(memoryBytes / 2);
   }
 
-  private static OperatorContext createContext(long memoryBytes) {
+  private OperatorContext createContext(long memoryBytes) {
     return TestTasks.createContext(
         new RestoredState(List.of(), false),
         TestTasks.createStub(
@@ -104,7 +120,16 @@ final class WaitingRecordsTest {
     }
   }
 
-  private static Blob createBlob(byte[] bytes) {
-    return TestTasks.createStub(Blob.class, Map.of("getLength", bytes.length, "readBytes", bytes));
+  private Blob createBlob(byte[] bytes) {
+    referenceCount++;
+    return TestTasks.createStub(
+        Blob.class,
+        Map.of(
+            "getLength",
+            bytes.length,
+            "readBytes",
+            bytes,
+            "releaseBlob",
+            (InvocationHandler) (_, _, _) -> referenceCount--));
   }
 }

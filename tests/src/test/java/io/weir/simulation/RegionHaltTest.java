@@ -68,6 +68,33 @@ final class RegionHaltTest {
     scenario.checkReadings("counted");
   }
 
+  @SeededTest(seedCount = 6)
+  void reachesAnotherCutAfterARegionHasLeftTheFirst(long seed) {
+    UpdateScenario scenario = createScenario(seed);
+    scenario.pausedRegionName = "main";
+    scenario.submitJob(REGIONS);
+    scenario.appendReading(0);
+    scenario.checkReadings("alerts");
+    scenario.advanceClock(5000);
+    // At the cut, the main region waits for its publication, so the other one is released.
+    scenario.cluster.nodes.values().forEach(node -> node.sinkDelayMillis = 4000);
+    CompletableFuture<?> update =
+        scenario.cluster.callLeader(
+            leader ->
+                leader.updateJob(
+                    "job",
+                    spec -> spec.withParameters(Map.of(REGION_PARAMETER, "alerts", "a", "1"))));
+    scenario.advanceClock(1000);
+    scenario.pausedRegionName = "";
+    scenario.waitUntil(update::isDone);
+
+    assertThat(update).isCompleted();
+    scenario.cluster.nodes.values().forEach(node -> node.sinkDelayMillis = 0);
+    scenario.appendReading(0);
+    scenario.checkReadings("alerts");
+    scenario.checkReadings("counted");
+  }
+
   @SeededTest(seedCount = 4)
   void releasesARegionAgainIfAnotherBecomesSlowAgain(long seed) {
     UpdateScenario scenario = createScenario(seed);

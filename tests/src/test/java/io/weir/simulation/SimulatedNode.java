@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** One simulated process: its scheduler and its links, which can be paused, cut and killed. */
@@ -55,6 +56,9 @@ final class SimulatedNode implements Scheduler, Network {
 
   /** The additional duration of each background load of a task's state. */
   int loadDelayMillis;
+
+  /** The additional duration of each call to a sink's destination. */
+  int sinkDelayMillis;
 
   SimulatedNode(
       EventQueue queue,
@@ -120,16 +124,20 @@ final class SimulatedNode implements Scheduler, Network {
 
   @Override
   public void executeBlocking(Runnable action) {
-    boolean delayed =
-        loadDelayMillis > 0
-            && StackWalker.getInstance()
-                .walk(
-                    frames ->
-                        frames.anyMatch(frame -> frame.getMethodName().equals("startLoading")));
+    int delayMillis =
+        selectDelay(loadDelayMillis, frame -> frame.getMethodName().equals("startLoading"))
+            + selectDelay(
+                sinkDelayMillis, frame -> frame.getClassName().endsWith("ShardPublisher"));
     scheduleAction(
-        drawDelayNanos(5_000_000, 20, 200_000_000)
-            + (delayed ? TimeUnit.MILLISECONDS.toNanos(loadDelayMillis) : 0),
+        drawDelayNanos(5_000_000, 20, 200_000_000) + TimeUnit.MILLISECONDS.toNanos(delayMillis),
         action);
+  }
+
+  /** Returns {@code delayMillis} if the current stack has a {@code caller}, and otherwise 0. */
+  private static int selectDelay(int delayMillis, Predicate<StackWalker.StackFrame> caller) {
+    return delayMillis > 0 && StackWalker.getInstance().walk(frames -> frames.anyMatch(caller))
+        ? delayMillis
+        : 0;
   }
 
   @Override

@@ -160,7 +160,8 @@ final class JointRequest {
         // The limit grows, since two slow regions could otherwise release each other for ever.
         maxWaitMillis = 2 * (nowMillis - waitStartMillis);
         waitStartMillis = nowMillis;
-        if (search.isSearching()) {
+        // A released region has also left a cut that was reached before.
+        if (search.getState() != CutSearch.State.ABANDONED) {
           search.restartSearch();
           releaseRegions(List.copyOf(pendingRegions));
         }

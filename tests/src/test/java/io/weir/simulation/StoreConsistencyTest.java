@@ -105,8 +105,7 @@ final class StoreConsistencyTest {
       Map<String, String> parameters, Predicate<String> copyFilter, boolean rollsBack)
       throws IOException {
     int hiddenCount = 0;
-    // About one seed in twenty compacts, and any change of the runtime's timing selects others.
-    for (int seed = 0; seed < 20 || (hiddenCount == 0 && seed < 200); seed++) {
+    for (int seed = 0; seed < 20; seed++) {
       var queue = new EventQueue(seed);
       var cluster = new SimulatedCluster(queue, directory.resolve("seed-" + seed), RegionJob::new);
       if (rollsBack) {

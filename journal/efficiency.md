@@ -166,3 +166,50 @@ Under that load, the largest alert delay was 286, 425 and 327 ms when the leader
 | the JVM's default thresholds | cold keyed drain 2,526 to 2,065 ns. Thresholds between those and ours added 20 to 40 ns of compilation to a warm drain |
 | thresholds of 5,000 calls for all codecs | decoding 100 to 118 ns when warm |
 | C1 without counters for inlined calls, or without inlining of `Bytes` | cold keyed drain 2,841 and 2,269 ns, against 2,146 to 2,526 |
+
+## The live load after release 0.3.0
+
+`benchmarks/grid delay --duration 110`, three runs each on 32 otherwise idle cores, with exact output. The two commits ran on different machines, each alternating with Jet, and not with one another.
+Only 7469142a has a standby and a checkpoint log.
+
+| figure | 3031a9f4 (0.3.0) | Jet beside it | 7469142a | Jet beside it | target |
+| --- | --- | --- | --- | --- | --- |
+| alert p99, ms | 74, 80, 79 | 483, 361, 379 | 60, 64, 65 | 498, 460, 381 | 60 |
+| window p99, s | 4.3, 4.2, 4.3 | 5.2, 2.9, 3.5 | 2.1, 2.8, 2.7 | 5.0, 3.8, 3.5 | 1.5 |
+| cores | 7.7, 7.8, 7.7 | 11.0, 10.3, 10.8 | 5.0, 5.1, 5.1 | 11.0, 11.2, 10.4 | 3.5 |
+| alert p99 in a storm, ms | 114, 102, 99 | 896, 579, 594 | 88, 78, 77 | not run | 114 |
+
+The alert worker alone takes 1.8 to 1.9 cores, which is more than half of the target.
+
+## The live load before release 0.3.0
+
+Live: 2 million readings/s from 8 million meters for 180 s, of which the first 20 s are not measured, with 30 s windows and the default plan.
+Five consecutive runs each started new processes at a random phase of the windows, and every output record was verified. Delays are in ms. Steal time is how long the virtual cores waited for the host, in all, during the command.
+
+| run | alert p50 | p99 | p99.9 | window p50 | p99 | engine's cores | steal time, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 57 | 220 | 308 | 2,574 | 6,717 | 9.1 | 872 |
+| 2 | 37 | 94 | 233 | 1,799 | 5,153 | 7.4 | 29 |
+| 3 | 36 | 77 | 104 | 1,689 | 3,750 | 7.3 | 4 |
+| 4 | 35 | 83 | 121 | 1,853 | 5,362 | 7.3 | 7 |
+| 5 | 35 | 77 | 111 | 1,866 | 5,030 | 7.0 | 5 |
+| target | | 100 | 1,000 | | 3,000 | 5 | |
+
+**The first run misses the alert target, and every run those for window delay and cores.**
+In two runs with little steal time, release 0.1.0 had an alert p99 of 130 and 134 ms and a lower window p99, 1.5 and 1.6 s. Those runs used the keyed join, and started so that a small first close fell into the warm-up.
+Jet's best run beside them had 381 ms and 4.7 s.
+
+### The cost of the fixes since 0.2.0
+
+`benchmarks/grid delay --duration 90` on such a machine, in three alternating runs of release 0.2.0 (a96a28af) and commit 1ec5ce7c. Later fixes are not included. All output was exact.
+
+| run | alert p50 | p99 | window p99 | million readings per CPU-second | steal time, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0, 1 | 40 | 91 | 5,505 | 0.24 | 56 |
+| 1ec5ce7c, 1 | 39 | 77 | 4,440 | 0.24 | 3 |
+| 0.2.0, 2 | 37 | 82 | 4,874 | 0.26 | 2 |
+| 1ec5ce7c, 2 | 39 | 77 | 3,510 | 0.25 | 2 |
+| 0.2.0, 3 | 40 | 102 | 5,689 | 0.24 | 69 |
+| 1ec5ce7c, 3 | 42 | 90 | 4,678 | 0.24 | 25 |
+
+By the medians, a reading takes 2% more CPU time, and in the pair with the least steal time 6% more. The p99 delays are lower, but two runs of 0.2.0 had more steal time. The window p99 rests on two or three closes in each run.

@@ -213,3 +213,33 @@ Jet's best run beside them had 381 ms and 4.7 s.
 | 1ec5ce7c, 3 | 42 | 90 | 4,678 | 0.24 | 25 |
 
 By the medians, a reading takes 2% more CPU time, and in the pair with the least steal time 6% more. The p99 delays are lower, but two runs of 0.2.0 had more steal time. The window p99 rests on two or three closes in each run.
+
+## The replays after release 0.3.0
+
+`benchmarks/grid efficiency --rate 2000000`, in thousands of readings per CPU-second, with exact output. The two commits did not alternate with one another.
+
+| replay | 3031a9f4 (0.3.0) | Flink beside it | ratio | 7469142a | Flink beside it | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold | 338, 361, 360 | 272, 320, 307 | 1.17 | 357, 396, 426 | 274, 314, 352 | 1.26 |
+| warm | 501, 499, 543 | 323, 363, 374 | 1.38 | 511, 511, 545 | 381, 355, 418 | 1.34 |
+
+The live load takes a third less CPU time than in 0.3.0, but the warm replay gained nothing, and the cold ranges overlap. The cause was not investigated.
+The last warm run took 1,834 ns per reading. Its largest groups of threads took 502 ns (the loops of `main`), 212 (the alert worker's priority threads), 132 (compilers), 82 (Kafka fetches) and 42 (garbage collection).
+All listed groups explain only 1,060 ns. The list omits groups below 5 ns and threads that ended before the replay did, so start there.
+
+## The replays before release 0.3.0
+
+A replay of 100 million readings from 1 million meters, first cold and then warm in the same processes. Weir's CPU time includes its coordinators and the submission; Flink's starts with its first source reader.
+Figures are in thousands, one for each run. The rows for one region alternated, and the output of their warm replays was verified. The other two rows are from earlier series, and the default plan's output was not verified.
+
+| engine | cold | warm | medians against Flink | target |
+| --- | --- | --- | --- | --- |
+| Weir, default plan | 588, 597 | 988, 1,066 | 1.1 cold, 1.2 warm | 1.3 cold, 1.5 warm |
+| Weir, one region | 721, 699, 683 | 1,778, 1,534, 1,442 | 1.3 cold, 1.8 warm | 2.2 warm |
+| Weir 0.1.0, one region, `join=broadcast` | 916, 823, 854 | 1,780, 1,772, 1,625 | 1.6 cold, 2.1 warm | |
+| Flink, with a local join and heap state | 550, 574, 529 | 830, 997, 801 | | |
+
+**These targets are missed, and one region reaches 82% of 0.1.0 cold and 87% warm.** The default plan reads and parses its input once per region.
+
+With `join=keyed` and `regions=false`, at 500,000 readings/s on four host labels, one status sample showed 33 bytes per reading into the join and 41 into the windows. The target is 35.
+Both include the uncompressed channels within a worker.

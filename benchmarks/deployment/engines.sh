@@ -15,7 +15,7 @@ start_node() {
   local role_options=()
   [[ $1 != worker-* ]] || role_options=(--listen "$host:$((7411 + (${1#worker-} - 1) % ${option[worker-count]}))" ${option[worker]})
   start_process "$1$group_suffix" "$weir" "${1%-*}" run "${cluster[@]}" --allow-plaintext --store "$(format_store_uri "$host")" --id "$1" \
-    --data-directory "$directory/engine/$1$group_suffix" "${role_options[@]}"
+    --data-directory "$directory/engine/$1$group_suffix" ${zone:+--zone "$zone"} "${role_options[@]}"
 }
 
 restart_node() {
@@ -50,7 +50,7 @@ submit_job() {
   fi
   run_logged "submit$group_suffix" "$weir" job submit "${cluster[@]}" "$grid_jar" --name "$run_name" --param "bootstrap-servers=$bootstrap_servers" \
     --param "topic-prefix=$run_name." --param "window-ms=${option[window-ms]}" --param lateness-ms=5000 --param "season-windows=$season_windows" \
-    "${history_options[@]}" ${option[submit]}
+    --param "history-depth=${option[history-depth]}" --param "weir.checkpoint-log=${option[checkpoint-log]}" "${history_options[@]}" ${option[submit]}
 }
 
 record_status() {

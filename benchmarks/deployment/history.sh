@@ -19,7 +19,7 @@ build_slots() {
     if grep -qxE "$slot|savepoint" <<<"$(list_filer_directory "buckets/$history_store/history"{,/parts})"; then continue; fi
     JAVA_TOOL_OPTIONS="-Xmx1g -Djava.io.tmpdir=$directory/preload" start_process "preload-$slot" "$weir" savepoint build "$grid_jar" \
       --to "$(format_store_uri "$host" /history)" --part "$slot" --param "bootstrap-servers=$bootstrap_servers" --param "season-windows=$season_windows" \
-      ${option[build]} --param history-file=<(write_slot "$slot")
+      --param "history-depth=${option[history-depth]}" ${option[build]} --param history-file=<(write_slot "$slot")
     wait $!
     rm "$directory/pids/preload-$slot"
     # A truncated input can be valid CSV.
@@ -32,7 +32,7 @@ build_slots() {
 
 write_slot() {
   GRIDCHECK_JAVA_OPTS="-Xmx256m -XX:MaxNewSize=128m -XX:ActiveProcessorCount=2" \
-    "$gridcheck" history --preloaded-meters "$meter_count" --slot "$1" --output /dev/fd/3 3>&1 >"$logs/preload-$1.input.log" 2>&1
+    "$gridcheck" history --preloaded-meters "$meter_count" --history-depth "${option[history-depth]}" --slot "$1" --output /dev/fd/3 3>&1 >"$logs/preload-$1.input.log" 2>&1
 }
 
 # Completes the savepoint before its first run.

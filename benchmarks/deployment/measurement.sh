@@ -5,7 +5,7 @@ configure_run() {
   group_suffix=${1:+-group-$1}
   run_name=run-${option[start-time]}$group_suffix
   kafka=(--bootstrap-servers "$bootstrap_servers" --topic-prefix "$run_name.")
-  job_options=(--window-ms "${option[window-ms]}" --lateness-ms 5000 --season-windows "$season_windows")
+  job_options=(--window-ms "${option[window-ms]}" --lateness-ms 5000 --season-windows "$season_windows" --history-depth "${option[history-depth]}")
   load_options=("${kafka[@]}" "${job_options[@]}" --rate "${option[rate]}" --seed "${option[start-time]}${1:-}" --partitions "${option[partitions]}")
   cluster=(--secret-file "$directory/secret" --coordinators "$(tr , '\n' <<<"${option[coordinators]}" |
     awk -v port=$((7400 - 2 * ${1:-0})) '{ printf "%scoordinator-%d=%s:%d", (NR > 1 ? "," : ""), NR, $0, port }')")
@@ -51,22 +51,13 @@ measure_threads() {
     END { for (name in ticks) print ticks[name], name }' "$directory/threads" -
 }
 
-# Prints each second: the time, the machine's busy and stolen CPU ticks, its bytes received and sent, and the engine's CPU ticks.
-sample_machine() {
-  while sleep 1; do
-    local stat_files=$(list_engine_directories | sed 's|$|/stat|')
-    { cat /proc/stat /proc/net/dev $stat_files 2>/dev/null || true; } | awk -v time="$EPOCHREALTIME" '
-      $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; steal = $9 }
-      $1 ~ /:$/ && $1 != "lo:" { if ($2 > received) received = $2; if ($10 > sent) sent = $10 }
-      $2 ~ /^\(/ { engine += $14 + $15 }
-      END { printf "%s %.0f %.0f %.0f %.0f %.0f\n", time, busy, steal, received, sent, engine }'
-  done
-}
+sample_machine() { exec python3 "$script_directory/sample_machine.py" "$directory/pids"; }
 
 # Starts the process $1 with this machine's part, as a host of role $2, of the gridcheck command in the other arguments.
 start_live_part() {
   start_process "$1" "$gridcheck" "$3" "${load_options[@]}" --start-ms "${load_start_time}000" --duration "${option[duration]}" \
-    --timeout "${option[timeout]}" --part "$(find_index "$2")" --parts "$(count_hosts "$2")" "${@:4}"
+    --timeout "${option[timeout]}" --part "$(find_index "$2")" --parts "$(count_hosts "$2")" \
+    $(list_failover_options --client-setting client-failover.properties) "${@:4}"
 }
 
 # Waits for at most $1 seconds.
@@ -95,7 +86,7 @@ verify_output() {
 
 stop_run() {
   local name
-  for name in fault trim status pin machine threads worker coordinator floor jet launcher writer reader; do kill_processes "$name"; done
+  for name in fault trim status pin machine threads peers worker coordinator floor jet launcher writer reader; do kill_processes "$name"; done
   rm -rf "$directory/engine"
 }
 
@@ -105,6 +96,9 @@ handle_exit() {
   stop_run
   echo "$status" >"$logs/exit-status.txt"
 }
+
+# Not a secret: the deployment is for a private network, like its Kafka and its store.
+write_secret() { (umask 077 && printf '%032d' "${option[start-time]}" >"$directory/secret"); }
 
 # Returns when the store and the topics of the run names in the arguments are ready.
 prepare_run() {
@@ -116,8 +110,8 @@ prepare_run() {
   stop_run
   for role in brokers volumes coordinators workers writers readers; do ! has_role "$role" || echo "$role"; done >"$logs/roles.txt"
   echo "$(($# * ${option[verify]})) $(($# * ${option[key-parts]}))" >"$logs/key-parts.txt"
-  # Not a secret: the deployment is for a private network, like its Kafka and its store.
-  (umask 077 && printf '%032d' "${option[start-time]}" >"$directory/secret")
+  [[ -z $zone ]] || echo "$(getent ahostsv4 "$host" | awk '{ print $1; exit }') $zone" >"$logs/zone.txt"
+  write_secret
   if is_first writers; then
     if has_history; then clear_history_store; fi
     run_logged topics replace_topics "$@"
@@ -153,6 +147,7 @@ start_load() {
   if is_first writers; then echo "the load starts at epoch second $load_start_time"; fi
   start_process machine sample_machine
   if has_role workers; then start_process threads measure_threads; fi
+  if has_role workers && has_zones; then start_process peers measure_peers; fi
   if [[ ${option[engine]} == floor ]] && has_role workers; then start_live_part floor workers floor; fi
   if has_role writers; then start_live_part writer writers live-part --warmup "${option[warmup]}" --timeline "$logs/timeline.csv" ${option[load]}; fi
   if has_role readers; then start_live_part reader readers live-part --warmup "${option[warmup]}" --windows ${option[load]}; fi

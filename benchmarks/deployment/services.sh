@@ -70,7 +70,8 @@ start_services() {
   if has_role brokers; then
     # Kafka's operations guide runs brokers with a fixed heap of 6 GB.
     GRIDCHECK_JAVA_OPTS=${GRIDCHECK_JAVA_OPTS:--Xms6g -Xmx6g -XX:+AlwaysPreTouch} \
-      start_process broker "$gridcheck" broker --directory "$directory/kafka" --host "$host" --port 9092 --members "$bootstrap_servers" ${option[kafka]}
+      start_process broker "$gridcheck" broker --directory "$directory/kafka" --host "$host" --port 9092 --members "$bootstrap_servers" \
+      $(list_broker_zone_options) ${option[kafka]}
     until grep -qs '"ready"' "$logs/broker.log"; do kill -0 "$(<"$directory/pids/broker")" && sleep 0.5 || exit 1; done
   fi
 }

@@ -79,6 +79,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Dense workers](dense-workers.md)
 - [Scale](scale.md)
 - [The grid job on the reference deployment](deployment.md)
+- [Alerts through the loss of a real zone](real-zones.md)
 - [Nexmark](nexmark.md)
 
 ## Testing

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.codec.Codecs.AddedValues;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,12 @@ final class CodecBuilder {
   private CodecBuilder() {}
 
   static BiFunction<Object, ByteWriter, Object> compileWriter(Shape shape) {
-    return Handles.compileHandle(createWriter(shape));
+    return compileWriter(shape, shape, AddedValues.REFUSE);
+  }
+
+  static BiFunction<Object, ByteWriter, Object> compileWriter(
+      Shape stored, Shape source, AddedValues added) {
+    return Handles.compileHandle(createWriter(stored, source, added));
   }
 
   /**
@@ -47,64 +54,104 @@ final class CodecBuilder {
     return Handles.compileHandle(MethodHandles.dropArguments(reader, 1, Object.class));
   }
 
-  /** Returns a handle of (value, ByteWriter). */
-  private static MethodHandle createWriter(Shape shape) {
-    return switch (shape.kind()) {
-      case "record" -> {
-        var record = RecordType.of(shape.getType());
-        yield Handles.chainSteps(
-            WRITER,
-            IntStream.range(0, shape.names().size())
-                .mapToObj(
-                    index -> {
-                      MethodHandle accessor = record.findAccessor(record.components().get(index));
-                      MethodHandle writer = createNullableWriter(shape.children().get(index));
-                      return MethodHandles.filterArguments(
-                              writer.asType(
-                                  WRITER.changeParameterType(0, accessor.type().returnType())),
-                              0,
-                              accessor)
-                          .asType(WRITER);
-                    })
-                .toList());
-      }
-      case "enum" -> findMethod("writeEnum");
-      case "union" -> createUnionWriter(shape.children());
+  /** Returns a handle of (value, ByteWriter) that writes a {@code source} as {@code stored}. */
+  private static MethodHandle createWriter(Shape stored, Shape source, AddedValues added) {
+    if (!stored.kind().equals(source.kind())) {
+      throw new IllegalArgumentException(
+          "type=" + source.getType().getName() + " was " + stored.kind());
+    }
+    return switch (stored.kind()) {
+      case "record" -> createRecordWriter(stored, source, added);
+      case "enum" ->
+          stored.names().equals(source.names())
+              ? findMethod("writeEnum")
+              : findMethod("writeEnumByName").bindTo(stored.names());
+      case "union" -> createUnionWriter(stored, source, added);
       case "list", "set", "map" ->
           findMethod("writeElements")
               .bindTo(
-                  shape.children().stream()
-                      .map(child -> Handles.compileHandle(createNullableWriter(child)))
+                  IntStream.range(0, stored.children().size())
+                      .mapToObj(
+                          index ->
+                              Handles.compileHandle(
+                                  createNullableWriter(
+                                      stored.children().get(index),
+                                      source.children().get(index),
+                                      added)))
                       .toList());
-      default -> Scalars.findMethod("write", shape.getUnboxedKind());
+      default -> Scalars.findMethod("write", source.getUnboxedKind());
     };
   }
 
+  private static MethodHandle createRecordWriter(Shape stored, Shape source, AddedValues added) {
+    var steps = new ArrayList<MethodHandle>();
+    String path = source.getType().getSimpleName();
+    for (int storedIndex = 0; storedIndex < stored.names().size(); storedIndex++) {
+      int index = findMember(stored, storedIndex, source, path);
+      steps.add(
+          bindComponent(
+              createNullableWriter(
+                  stored.children().get(storedIndex), source.children().get(index), added),
+              source,
+              index));
+    }
+    for (int index = 0; index < source.names().size(); index++) {
+      if (added == AddedValues.REFUSE && !stored.names().contains(source.names().get(index))) {
+        MethodHandle check =
+            MethodHandles.collectArguments(
+                findMethod("checkDefault").bindTo(path + "." + source.names().get(index)),
+                0,
+                createDefaultSupplier(source, index).asType(MethodType.methodType(Object.class)));
+        steps.add(bindComponent(check, source, index));
+      }
+    }
+    return Handles.chainSteps(WRITER, steps);
+  }
+
+  /** Turns a writer of a component into one of its record. */
+  private static MethodHandle bindComponent(MethodHandle writer, Shape source, int index) {
+    var record = RecordType.of(source.getType());
+    MethodHandle accessor = record.findAccessor(record.components().get(index));
+    return MethodHandles.filterArguments(
+            writer.asType(WRITER.changeParameterType(0, accessor.type().returnType())), 0, accessor)
+        .asType(WRITER);
+  }
+
   /** Writes the index of the value's subtype, and then the value. */
-  private static MethodHandle createUnionWriter(List<Shape> subtypes) {
-    MethodHandle result = createSubtypeWriter(subtypes, subtypes.size() - 1);
+  private static MethodHandle createUnionWriter(Shape stored, Shape source, AddedValues added) {
+    List<Shape> subtypes = source.children();
+    MethodHandle result = createSubtypeWriter(stored, source, subtypes.size() - 1, added);
     for (int index = subtypes.size() - 2; index >= 0; index--) {
       result =
           MethodHandles.guardWithTest(
               Handles.findMethod(MethodHandles.lookup(), Class.class, "isInstance")
                   .bindTo(subtypes.get(index).getType()),
-              createSubtypeWriter(subtypes, index),
+              createSubtypeWriter(stored, source, index, added),
               result);
     }
     return result;
   }
 
-  private static MethodHandle createSubtypeWriter(List<Shape> subtypes, int index) {
+  private static MethodHandle createSubtypeWriter(
+      Shape stored, Shape source, int index, AddedValues added) {
+    int storedIndex = stored.names().indexOf(source.names().get(index));
+    if (storedIndex < 0) {
+      return MethodHandles.dropArguments(
+          findMethod("rejectMember").bindTo(source.names().get(index)), 0, WRITER.parameterList());
+    }
     return MethodHandles.foldArguments(
-        createWriter(subtypes.get(index)).asType(WRITER),
+        createWriter(stored.children().get(storedIndex), source.children().get(index), added)
+            .asType(WRITER),
         1,
         MethodHandles.insertArguments(
-            Handles.findMethod(MethodHandles.lookup(), ByteWriter.class, "writeVarInt"), 1, index));
+            Handles.findMethod(MethodHandles.lookup(), ByteWriter.class, "writeVarInt"),
+            1,
+            storedIndex));
   }
 
-  private static MethodHandle createNullableWriter(Shape shape) {
-    MethodHandle writer = createWriter(shape);
-    return shape.isSelfContained()
+  private static MethodHandle createNullableWriter(Shape stored, Shape source, AddedValues added) {
+    MethodHandle writer = createWriter(stored, source, added);
+    return stored.isSelfContained()
         ? writer
         : MethodHandles.guardWithTest(
             findMethod("writePresence"), writer.asType(WRITER), MethodHandles.empty(WRITER));
@@ -292,6 +339,25 @@ final class CodecBuilder {
   @SuppressWarnings("EnumOrdinal") // The schema maps ordinals to names.
   private static void writeEnum(Enum<?> value, ByteWriter output) {
     output.writeVarInt(value.ordinal());
+  }
+
+  private static void writeEnumByName(List<String> storedNames, Enum<?> value, ByteWriter output) {
+    int index = storedNames.indexOf(value.name());
+    if (index < 0) {
+      rejectMember(value.name());
+    }
+    output.writeVarInt(index);
+  }
+
+  private static void checkDefault(
+      String path, @Nullable Object defaultValue, @Nullable Object value, ByteWriter output) {
+    if (!Objects.deepEquals(defaultValue, value)) {
+      rejectMember(path + ", whose value is not its default");
+    }
+  }
+
+  private static void rejectMember(String name) {
+    throw new IllegalStateException("the earlier schema lacks " + name);
   }
 
   private static Object readEnum(Object[] constants, ByteReader input) {

@@ -37,6 +37,13 @@ public final class Codecs {
     }
   }
 
+  /** What {@link #forEarlierSchema} does with a component that the schema lacks. */
+  public enum AddedValues {
+    OMIT,
+    /** Any value but the component's default causes an IllegalStateException. */
+    REFUSE
+  }
+
   private Codecs() {}
 
   @SuppressWarnings("unchecked")
@@ -85,6 +92,20 @@ public final class Codecs {
         CODECS.get(type).writer(),
         CodecBuilder.compileReader(
             Shape.parseSchema(storedSchema), Shape.describeType(type), type.getSimpleName()));
+  }
+
+  /**
+   * Returns a codec that reads and writes values of {@code type} in {@code earlierSchema}.
+   * Components, constants and subtypes may have been added or reordered. Writing an added constant
+   * or subtype causes an IllegalStateException.
+   */
+  public static <T> Codec<T> forEarlierSchema(
+      Class<T> type, String earlierSchema, AddedValues addedValues) {
+    Shape earlier = Shape.parseSchema(earlierSchema);
+    Shape current = Shape.describeType(type);
+    return new DerivedCodec<>(
+        CodecBuilder.compileWriter(earlier, current, addedValues),
+        CodecBuilder.compileReader(earlier, current, type.getSimpleName()));
   }
 
   /** Returns true if values of {@code type} contain no array and no collection. */

@@ -7,6 +7,7 @@ import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.http.SampleJob.Load;
 import io.weir.network.ClusterSecret;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.ObjectStores;
@@ -198,8 +199,8 @@ class BrowserTest {
     control.idleWorkers = List.of();
     control.replicas =
         List.of(
-            new ReplicaStatus("c1", "", true, true, true),
-            new ReplicaStatus("c2", "", false, false, false));
+            new ReplicaStatus("c1", "", Release.CURRENT, true, true, true),
+            new ReplicaStatus("c2", "", Release.UNKNOWN, false, false, false));
 
     waitForText("#page", "spareunavailable");
     waitForText("#page", "c1leaderc2unavailable");

@@ -6,6 +6,7 @@ import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.http.status.WorkerStatus;
 import io.weir.http.status.ZoneStatus;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +31,10 @@ final class ZoneStatusTest {
     List<ZoneStatus> zones =
         ZoneStatus.listZones(
             Arrays.stream(replicas.split(" "))
-                .map(node -> new ReplicaStatus("id", getZone(node), false, true, isUp(node)))
+                .map(
+                    node ->
+                        new ReplicaStatus(
+                            "id", getZone(node), Release.CURRENT, false, true, isUp(node)))
                 .toList(),
             Arrays.stream(workers.split(" "))
                 .map(node -> createWorker(node, isUp(node) ? busyThreadsPerWorker : 0))

@@ -130,7 +130,7 @@ abstract class Connection {
     try {
       return Handshake.CODEC.fromBytes(frame);
     } catch (RuntimeException exception) {
-      throw new IOException("malformed handshake", exception);
+      throw new IOException("malformed handshake: " + exception.getMessage(), exception);
     }
   }
 

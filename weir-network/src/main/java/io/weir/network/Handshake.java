@@ -1,7 +1,7 @@
 package io.weir.network;
 
 import io.weir.api.io.Codec;
-import io.weir.codec.Codecs;
+import io.weir.protocol.format.WireFormat;
 import io.weir.protocol.net.NodeAddress;
 
 /**
@@ -9,12 +9,10 @@ import io.weir.protocol.net.NodeAddress;
  * the other's nonce.
  */
 sealed interface Handshake {
-  /** Rises with each change of a frame or a message that an earlier node cannot read. */
-  int WIRE_VERSION = 6;
 
   String ACCEPTOR = "accept";
   String CONNECTOR = "connect";
-  Codec<Handshake> CODEC = Codecs.forType(Handshake.class);
+  Codec<Handshake> CODEC = new WireFormat<>(Handshake.class);
 
   /**
    * Returns the text that a proof covers. It names the accepting process, so that a proof for one
@@ -25,7 +23,7 @@ sealed interface Handshake {
     return role + " " + acceptorIncarnation + " " + acceptorId + " " + nonce;
   }
 
-  record Hello(int wireVersion, String nonce) implements Handshake {}
+  record Hello(String nonce) implements Handshake {}
 
   record Challenge(String nonce, String proof, String nodeId, long incarnation)
       implements Handshake {}

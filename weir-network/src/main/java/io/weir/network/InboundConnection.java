@@ -82,8 +82,7 @@ final class InboundConnection extends Connection {
   private void handleHandshake(Handshake message) throws IOException {
     NodeAddress local = network.getLocalAddress();
     switch (message) {
-      case Handshake.Hello hello
-          when nonce == null && hello.wireVersion() == Handshake.WIRE_VERSION -> {
+      case Handshake.Hello hello when nonce == null -> {
         nonce = ClusterSecret.generateText();
         queueHandshake(
             new Handshake.Challenge(
@@ -94,12 +93,7 @@ final class InboundConnection extends Connection {
                 local.id(),
                 local.incarnation()));
       }
-      case Handshake.Hello hello when hello.wireVersion() != Handshake.WIRE_VERSION ->
-          throw new IOException(
-              "the peer has wireVersion="
-                  + hello.wireVersion()
-                  + " instead of "
-                  + Handshake.WIRE_VERSION);
+
       case Handshake.Resume resume
           when nonce != null
               && network.secret.verifyProof(

@@ -8,6 +8,7 @@ import io.weir.api.transport.Transport;
 import io.weir.network.tls.TlsTransport;
 import io.weir.network.transport.ShmTransport;
 import io.weir.network.transport.TcpTransport;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.MessageReceiver;
 import io.weir.protocol.net.Network;
@@ -133,7 +134,12 @@ public final class NodeNetwork implements Network, Closeable {
     }
     localAddress =
         new NodeAddress(
-            nodeId, new SecureRandom().nextLong(1, Long.MAX_VALUE), hostLabel, zone, endpoints);
+            nodeId,
+            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            hostLabel,
+            zone,
+            Release.CURRENT,
+            endpoints);
   }
 
   /** Starts sending and delivering, once the receivers are set. */

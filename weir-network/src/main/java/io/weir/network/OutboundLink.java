@@ -270,7 +270,7 @@ final class OutboundLink implements Link {
               transport.openStream(requireNonNull(peer.endpoints().get(transport.getName()))));
       connection = opened;
       usesSharedMemory = opened.hasMemoryStream();
-      opened.queueHandshake(new Handshake.Hello(Handshake.WIRE_VERSION, opened.nonce));
+      opened.queueHandshake(new Handshake.Hello(opened.nonce));
       opened.flushFrames();
     } catch (IOException exception) {
       handleDisconnection(exception);

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeValidationTest {
-  private static final Handshake HELLO = new Handshake.Hello(Handshake.WIRE_VERSION, "nonce");
+  private static final Handshake HELLO = new Handshake.Hello("nonce");
 
   private TestNode node;
 
@@ -47,11 +47,14 @@ class HandshakeValidationTest {
     assertOnlyAuthenticatedDelivery();
   }
 
-  /** A worker of that version would read a bundle of markers as records. */
-  @Test
-  void rejectsANodeOfWireVersion1() throws Exception {
+  /** The greeting of releases up to 0.3.0 starts with the byte 1. */
+  @ParameterizedTest
+  @ValueSource(bytes = {1, Byte.MAX_VALUE})
+  void rejectsANodeOfAnUnsupportedFormatVersion(byte version) throws Exception {
+    byte[] frame = Handshake.CODEC.toBytes(HELLO);
+    frame[0] = version;
     try (Socket socket = openSocket()) {
-      writeFrame(socket, Handshake.CODEC.toBytes(new Handshake.Hello(1, "nonce")));
+      writeFrame(socket, frame);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }
@@ -61,8 +64,7 @@ class HandshakeValidationTest {
     try (Socket first = openSocket();
         Socket second = openSocket()) {
       String nonce = requestChallenge(first, HELLO).nonce();
-      String proof =
-          requestChallenge(second, new Handshake.Hello(Handshake.WIRE_VERSION, nonce)).proof();
+      String proof = requestChallenge(second, new Handshake.Hello(nonce)).proof();
 
       writeFrame(first, Handshake.CODEC.toBytes(new Handshake.Resume(proof, node.getAddress(), 1)));
 

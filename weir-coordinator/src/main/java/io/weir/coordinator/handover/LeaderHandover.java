@@ -1,15 +1,12 @@
 package io.weir.coordinator.handover;
 
-import io.weir.api.io.ByteReader;
-import io.weir.api.io.ByteWriter;
-import io.weir.api.io.Codec;
-import io.weir.codec.Codecs;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.StallMeter;
 import io.weir.protocol.control.StoreProbe;
+import io.weir.protocol.format.WireFormat;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
@@ -86,7 +83,7 @@ public final class LeaderHandover {
   /** The answer of a replica that has just written to the store, which a vote needs. */
   record VoteReply() implements Message {}
 
-  private static final Codec<Message> CODEC = Codecs.forType(Message.class);
+  private static final WireFormat<Message> FORMAT = new WireFormat<>(Message.class);
 
   private record OfferPeriod(long startMillis, long lastMillis) {}
 
@@ -136,11 +133,7 @@ public final class LeaderHandover {
     network.setReceiver(
         Network.HANDOVER_PROTOCOL,
         (sender, bytes) ->
-            mailbox.execute(
-                () ->
-                    handleMessage(
-                        sender.id(),
-                        CODEC.readValue(new ByteReader().wrapRange(bytes, 1, bytes.length - 1)))));
+            mailbox.execute(() -> handleMessage(sender.id(), FORMAT.decodeMessage(bytes))));
   }
 
   public void handleTick(boolean leading) {
@@ -286,9 +279,9 @@ public final class LeaderHandover {
   }
 
   private void sendMessage(NodeAddress peer, Message message) {
-    var output = new ByteWriter();
-    output.writeByte(Network.HANDOVER_PROTOCOL);
-    CODEC.writeValue(message, output);
-    network.getLink(peer, Network.AUTO_TRANSPORT).sendMessage(output.toByteArray());
+
+    network
+        .getLink(peer, Network.AUTO_TRANSPORT)
+        .sendMessage(FORMAT.encodeMessage(Network.HANDOVER_PROTOCOL, message));
   }
 }

@@ -60,7 +60,7 @@ final class LinkRpc implements RaftServerRpc {
 
   ReplicaStatus getFollowerStatus(String followerId) {
     return statusById.getOrDefault(
-        followerId, new ReplicaStatus(followerId, calls.getZone(followerId), false, false, false));
+        followerId, new ReplicaStatus(calls.getAddress(followerId), false, false, false));
   }
 
   /** Returns the end of this replica's log, with term 0 if it is empty. */
@@ -161,8 +161,7 @@ final class LinkRpc implements RaftServerRpc {
       return reply;
     } finally {
       statusById.put(
-          follower,
-          new ReplicaStatus(follower, calls.getZone(follower), false, responsive, caughtUp));
+          follower, new ReplicaStatus(calls.getAddress(follower), false, responsive, caughtUp));
     }
   }
 

@@ -2,12 +2,9 @@ package io.weir.coordinator.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.api.io.ByteReader;
-import io.weir.api.io.ByteWriter;
-import io.weir.api.io.Codec;
-import io.weir.codec.Codecs;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.format.WireFormat;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.SilentPeers;
@@ -28,7 +25,7 @@ import java.util.stream.Collectors;
 final class PeerCalls {
   static final long TIMEOUT_MILLIS = 1000;
 
-  private static final Codec<Envelope> CODEC = Codecs.forType(Envelope.class);
+  private static final WireFormat<Envelope> FORMAT = new WireFormat<>(Envelope.class);
 
   enum Kind {
     VOTE,
@@ -54,7 +51,7 @@ final class PeerCalls {
 
   private final Network network;
   private final Map<String, NodeAddress> peers;
-  private final Map<String, String> zonesById = new ConcurrentHashMap<>();
+  private final Map<String, NodeAddress> sendersById = new ConcurrentHashMap<>();
   private final Mailbox requests;
   private final SilentPeers silentPeers;
   private final LeaderMonitor leaderMonitor;
@@ -84,11 +81,14 @@ final class PeerCalls {
         .forEach(id -> sendEnvelope(id, keepalive));
   }
 
-  /** Returns the zone of this replica, or that in the last message of another. */
-  String getZone(String replicaId) {
+  /**
+   * Returns the address of this replica, that in the last message of another, or else its
+   * configured one.
+   */
+  NodeAddress getAddress(String replicaId) {
     return replicaId.equals(getLocalId())
-        ? network.getLocalAddress().zone()
-        : zonesById.getOrDefault(replicaId, NodeAddress.NO_ZONE);
+        ? network.getLocalAddress()
+        : sendersById.getOrDefault(replicaId, requireNonNull(peers.get(replicaId)));
   }
 
   String getLocalId() {
@@ -108,7 +108,7 @@ final class PeerCalls {
     network.setReceiver(
         Network.RAFT_PROTOCOL,
         (sender, message) -> {
-          zonesById.put(sender.id(), sender.zone());
+          sendersById.put(sender.id(), sender);
           Envelope envelope = decodeEnvelope(message);
           if (envelope.kind() == Kind.REPLY || envelope.kind() == Kind.ERROR) {
             calls.getOrDefault(envelope.callId(), new CompletableFuture<>()).complete(envelope);
@@ -168,15 +168,13 @@ final class PeerCalls {
   }
 
   static Envelope decodeEnvelope(byte[] message) {
-    return CODEC.readValue(new ByteReader().wrapRange(message, 1, message.length - 1));
+    return FORMAT.decodeMessage(message);
   }
 
   private void sendEnvelope(String peerId, Envelope envelope) {
-    var output = new ByteWriter();
-    output.writeByte(Network.RAFT_PROTOCOL);
-    CODEC.writeValue(envelope, output);
+
     network
         .getLink(requireNonNull(peers.get(peerId)), Network.AUTO_TRANSPORT)
-        .sendMessage(output.toByteArray());
+        .sendMessage(FORMAT.encodeMessage(Network.RAFT_PROTOCOL, envelope));
   }
 }

@@ -203,7 +203,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   public List<ReplicaStatus> listReplicas() {
     String localId = calls.getLocalId();
     return Stream.concat(
-            Stream.of(new ReplicaStatus(localId, calls.getZone(localId), true, true, true)),
+            Stream.of(new ReplicaStatus(calls.getAddress(localId), true, true, true)),
             calls.listPeerIds().stream().map(rpc::getFollowerStatus))
         .sorted(Comparator.comparing(ReplicaStatus::id))
         .toList();

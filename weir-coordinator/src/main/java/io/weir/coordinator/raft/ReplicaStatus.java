@@ -1,5 +1,8 @@
 package io.weir.coordinator.raft;
 
+import io.weir.protocol.format.Release;
+import io.weir.protocol.net.NodeAddress;
+
 /**
  * One replica as the leader sees it.
  *
@@ -8,4 +11,8 @@ package io.weir.coordinator.raft;
  * @param caughtUp true if it also had every committed entry
  */
 public record ReplicaStatus(
-    String id, String zone, boolean leader, boolean responsive, boolean caughtUp) {}
+    String id, String zone, Release release, boolean leader, boolean responsive, boolean caughtUp) {
+  public ReplicaStatus(NodeAddress address, boolean leader, boolean responsive, boolean caughtUp) {
+    this(address.id(), address.zone(), address.release(), leader, responsive, caughtUp);
+  }
+}

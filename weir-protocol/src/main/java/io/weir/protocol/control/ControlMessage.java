@@ -1,10 +1,7 @@
 package io.weir.protocol.control;
 
-import io.weir.api.io.ByteReader;
-import io.weir.api.io.ByteWriter;
-import io.weir.api.io.Codec;
-import io.weir.codec.Codecs;
 import io.weir.protocol.concurrent.CpuTimes;
+import io.weir.protocol.format.WireFormat;
 import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CommitProposal;
@@ -24,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * acknowledging, so that lost messages and leader changes need no further protocol.
  */
 public sealed interface ControlMessage {
-  Codec<ControlMessage> CODEC = Codecs.forType(ControlMessage.class);
+  WireFormat<ControlMessage> FORMAT = new WireFormat<>(ControlMessage.class);
 
   /**
    * Sent by a worker periodically and at every change. {@code reports} is empty in most, and {@code
@@ -154,13 +151,10 @@ public sealed interface ControlMessage {
   record Suspicion(NodeAddress peer, boolean processEnded, long silenceMillis, int linkCount) {}
 
   static ControlMessage decodeMessage(byte[] message) {
-    return CODEC.readValue(new ByteReader().wrapRange(message, 1, message.length - 1));
+    return FORMAT.decodeMessage(message);
   }
 
   default byte[] encodeMessage() {
-    var output = new ByteWriter();
-    output.writeByte(Network.COORDINATOR_PROTOCOL);
-    CODEC.writeValue(this, output);
-    return output.toByteArray();
+    return FORMAT.encodeMessage(Network.COORDINATOR_PROTOCOL, this);
   }
 }

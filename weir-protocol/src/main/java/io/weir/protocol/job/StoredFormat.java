@@ -2,13 +2,14 @@ package io.weir.protocol.job;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
-import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.protocol.format.FormatVersion;
+import io.weir.protocol.format.FrozenSchemas;
 import java.util.zip.CRC32C;
 
 /**
- * The stored form of control records: a version byte, the derived binary form, and the CRC-32C of
- * both.
+ * The stored form of control records: a {@link FormatVersion} byte, the derived binary form, and
+ * the CRC-32C of both.
  *
  * <p>Earlier versions are read through their frozen schemas, which match components, enum constants
  * and subtypes by name. A removed component is skipped, and an added one gets the value that {@link
@@ -18,18 +19,14 @@ import java.util.zip.CRC32C;
  * an earlier release refuses a store or savepoint at its start.
  */
 public final class StoredFormat {
-  private static final byte FORMAT_VERSION = 4;
-  private static final FrozenSchemas VERSION_1_SCHEMAS = new FrozenSchemas(1);
-
-  /** Version 3 has the same layout. */
-  private static final FrozenSchemas VERSION_2_SCHEMAS = new FrozenSchemas(2);
-
   private StoredFormat() {}
 
+  /** Throws an IllegalStateException if the active version cannot hold all of {@code value}. */
   public static <T> byte[] encodeValue(Class<T> type, T value) {
     var output = new ByteWriter();
-    output.writeByte(FORMAT_VERSION);
-    Codecs.forType(type).writeValue(value, output);
+    int version = FormatVersion.getActive();
+    output.writeByte((byte) version);
+    FrozenSchemas.getCodec(type, version, Codecs.AddedValues.REFUSE).writeValue(value, output);
     output.writeInt(computeChecksum(output.toByteArray(), output.getPosition()));
     return output.toByteArray();
   }
@@ -40,10 +37,10 @@ public final class StoredFormat {
 
   /** Throws an IllegalStateException for another version or for damaged {@code bytes}. */
   public static <T> T decodeValue(Class<T> type, byte[] bytes) {
-    if (bytes.length > 0 && (bytes[0] < 1 || bytes[0] > FORMAT_VERSION)) {
+    if (bytes.length > 0 && (bytes[0] < 1 || bytes[0] > FormatVersion.getLatest())) {
       throw new IllegalStateException(
           "a stored %s has formatVersion=%d, and this release reads 1 to %d"
-              .formatted(type.getSimpleName(), bytes[0], FORMAT_VERSION));
+              .formatted(type.getSimpleName(), bytes[0], FormatVersion.getLatest()));
     }
     int checksumOffset = bytes.length - Integer.BYTES;
     if (checksumOffset < 1
@@ -53,13 +50,8 @@ public final class StoredFormat {
           "a stored %s of %d bytes has an invalid checksum"
               .formatted(type.getSimpleName(), bytes.length));
     }
-    Codec<?> codec =
-        switch (bytes[0]) {
-          case 1 -> VERSION_1_SCHEMAS.get(type);
-          case 2, 3 -> VERSION_2_SCHEMAS.get(type);
-          default -> Codecs.forType(type);
-        };
-    return type.cast(codec.readValue(new ByteReader().wrapRange(bytes, 1, checksumOffset - 1)));
+    return FrozenSchemas.getCodec(type, bytes[0], Codecs.AddedValues.REFUSE)
+        .readValue(new ByteReader().wrapRange(bytes, 1, checksumOffset - 1));
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

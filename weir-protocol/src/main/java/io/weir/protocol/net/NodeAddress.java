@@ -1,6 +1,7 @@
 package io.weir.protocol.net;
 
 import io.weir.codec.DefaultFor;
+import io.weir.protocol.format.Release;
 import java.util.Map;
 
 /**
@@ -13,10 +14,23 @@ import java.util.Map;
  * @param endpoints by transport name; {@code tcp} is {@code host:port}
  */
 public record NodeAddress(
-    String id, long incarnation, String hostLabel, String zone, Map<String, String> endpoints) {
+    String id,
+    long incarnation,
+    String hostLabel,
+    String zone,
+    Release release,
+    Map<String, String> endpoints) {
   /** The zone of a node that declares none. */
   @DefaultFor("zone")
   public static final String NO_ZONE = "";
+
+  @DefaultFor("release")
+  static final Release DEFAULT_RELEASE = Release.UNKNOWN;
+
+  public NodeAddress(
+      String id, long incarnation, String hostLabel, String zone, Map<String, String> endpoints) {
+    this(id, incarnation, hostLabel, zone, DEFAULT_RELEASE, endpoints);
+  }
 
   public NodeAddress(String id, long incarnation, String hostLabel, Map<String, String> endpoints) {
     this(id, incarnation, hostLabel, NO_ZONE, endpoints);

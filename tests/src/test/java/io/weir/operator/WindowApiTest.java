@@ -172,7 +172,7 @@ final class WindowApiTest {
         .isThrownBy(() -> Windows.sliding(Duration.ofHours(1), ofMillis(1001)))
         .withMessageContaining("paneCount=3600000");
     assertRefused(
-        "needs tumbling or sliding windows",
+        "needs tumbling, sliding or calendar windows",
         events ->
             keyByName(events)
                 .window(Windows.session(ofMillis(5)))

@@ -61,7 +61,12 @@ final class WindowJob extends CheckedJob {
   private final WindowReference reference;
   private final int intervalMillis;
 
-  WindowJob(Kind kind, EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults) {
+  WindowJob(
+      Kind kind,
+      boolean usesCalendar,
+      EventQueue queue,
+      CommitHistory commits,
+      MemoryStore.FaultInjector faults) {
     this.kind = kind;
     Random random = queue.random;
     int keyCount = 1 + random.nextInt(random.nextBoolean() ? 10 : 300);
@@ -69,7 +74,9 @@ final class WindowJob extends CheckedJob {
     int maxEventCount = emitsPairs ? 100 + 3 * keyCount : 1200;
     left = createInput(queue, commits, keyCount, maxEventCount);
     right = createInput(queue, commits, keyCount, maxEventCount);
-    reference = new WindowReference(random, left.listAcceptedEvents(), right.listAcceptedEvents());
+    reference =
+        new WindowReference(
+            random, left.listAcceptedEvents(), right.listAcceptedEvents(), usesCalendar);
     var results = new ExpectedOutput(queue, "results");
     var counts = new ExpectedOutput(queue, "counts");
     reference.expectResults(computeResults(), results, counts);

@@ -2,6 +2,10 @@ package io.weir.simulation;
 
 import io.weir.api.Window;
 import io.weir.api.Windows;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,15 +36,17 @@ final class WindowReference {
   private final List<Event> right;
   private final List<Event> union;
 
-  WindowReference(Random random, List<Event> left, List<Event> right) {
+  WindowReference(Random random, List<Event> left, List<Event> right, boolean usesCalendar) {
     this.left = left;
     this.right = right;
     union = Stream.concat(left.stream(), right.stream()).toList();
     long slideMillis = 50L * (2 + random.nextInt(30));
     windows =
-        random.nextInt(4) == 0
-            ? new Windows.Tumbling(slideMillis)
-            : new Windows.Sliding(slideMillis + 50L * random.nextInt(30), slideMillis);
+        usesCalendar
+            ? drawCalendar(random)
+            : random.nextInt(4) == 0
+                ? new Windows.Tumbling(slideMillis)
+                : new Windows.Sliding(slideMillis + 50L * random.nextInt(30), slideMillis);
     gapMillis = random.nextInt(8) == 0 ? 1 + random.nextInt(5) : 50L * (1 + random.nextInt(20));
     lowerMillis = 50L * (random.nextInt(30) - 20);
     upperMillis = lowerMillis + 50L * random.nextInt(20);
@@ -177,6 +184,13 @@ final class WindowReference {
     return results;
   }
 
+  /** The first midnight of 1970 in the zone is within the input. */
+  private static Windows.Calendar drawCalendar(Random random) {
+    return new Windows.Calendar(
+        random.nextBoolean() ? ChronoUnit.DAYS : ChronoUnit.MONTHS,
+        ZoneOffset.ofTotalSeconds(-random.nextInt(RandomJob.DURATION_MILLIS / 1000)));
+  }
+
   /** Shows the order of the timestamps, and ignores that of events with equal ones. */
   private static String formatEvents(List<Event> events) {
     return events.stream().map(Event::timestamp).toList()
@@ -221,11 +235,19 @@ final class WindowReference {
 
   /** Returns every window that can hold an event, in order. */
   private List<Window> listWindows() {
+    if (windows instanceof Windows.Calendar(ChronoUnit unit, ZoneId zone)) {
+      LongFunction<Long> findStart =
+          index -> LocalDate.EPOCH.plus(index, unit).atStartOfDay(zone).toInstant().toEpochMilli();
+      return List.of(
+          new Window(findStart.apply(-1), findStart.apply(0)),
+          new Window(findStart.apply(0), findStart.apply(1)));
+    }
+    var fixed = (Windows.Fixed) windows;
     var result = new ArrayList<Window>();
-    for (long start = -100 * windows.slideMillis();
+    for (long start = -100 * fixed.slideMillis();
         start < 2L * RandomJob.DURATION_MILLIS;
-        start += windows.slideMillis()) {
-      result.add(new Window(start, start + windows.sizeMillis()));
+        start += fixed.slideMillis()) {
+      result.add(new Window(start, start + fixed.sizeMillis()));
     }
     return result;
   }

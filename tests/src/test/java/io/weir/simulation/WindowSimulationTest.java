@@ -27,7 +27,30 @@ final class WindowSimulationTest {
     new Simulation(
             seed,
             directory,
-            (queue, commits, faults) -> new WindowJob(kind, queue, commits, faults))
+            (queue, commits, faults) -> new WindowJob(kind, false, queue, commits, faults))
+        .runSimulation();
+  }
+
+  static Stream<Arguments> listCalendarCases() {
+    return SeedRange.listSeeds(8)
+        .boxed()
+        .flatMap(
+            seed ->
+                Stream.of(
+                        WindowJob.Kind.SLIDING,
+                        WindowJob.Kind.WINDOW_ALL,
+                        WindowJob.Kind.CO_GROUP,
+                        WindowJob.Kind.WINDOW_JOIN)
+                    .map(kind -> Arguments.of(kind, seed)));
+  }
+
+  @ParameterizedTest(name = "{0}, seed {1}")
+  @MethodSource("listCalendarCases")
+  void matchesCalendarWindowsUnderFaults(WindowJob.Kind kind, long seed) {
+    new Simulation(
+            seed,
+            directory,
+            (queue, commits, faults) -> new WindowJob(kind, true, queue, commits, faults))
         .runSimulation();
   }
 }

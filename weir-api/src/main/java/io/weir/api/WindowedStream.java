@@ -76,7 +76,7 @@ public final class WindowedStream<K, T> {
       return aligned;
     }
     throw new IllegalArgumentException(
-        "operator %s needs tumbling or sliding windows, not %s: aggregate the session instead"
+        "operator %s needs tumbling, sliding or calendar windows, not %s: aggregate the session instead"
             .formatted(id, windows));
   }
 }

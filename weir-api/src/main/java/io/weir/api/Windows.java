@@ -1,7 +1,11 @@
 package io.weir.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 
 /** Assigns records to windows by their timestamps. */
 public sealed interface Windows {
@@ -23,8 +27,24 @@ public sealed interface Windows {
     return new Session(gap.toMillis());
   }
 
+  /**
+   * Returns the days of {@code zone}. Each starts at the first instant of its date, so a day with a
+   * transition of daylight saving time has 23 or 25 hours.
+   */
+  static Windows calendarDays(ZoneId zone) {
+    return new Calendar(ChronoUnit.DAYS, zone);
+  }
+
+  /** Returns the months of {@code zone}. Each starts with its first {@link #calendarDays day}. */
+  static Windows calendarMonths(ZoneId zone) {
+    return new Calendar(ChronoUnit.MONTHS, zone);
+  }
+
   /** Windows whose bounds are the same for all keys. Each consists of whole panes. */
-  sealed interface Aligned extends Windows {
+  sealed interface Aligned extends Windows {}
+
+  /** Aligned windows of one size. */
+  sealed interface Fixed extends Aligned {
     long sizeMillis();
 
     long slideMillis();
@@ -36,7 +56,7 @@ public sealed interface Windows {
   }
 
   /** See {@link #tumbling}. */
-  record Tumbling(long sizeMillis) implements Aligned {
+  record Tumbling(long sizeMillis) implements Fixed {
     public Tumbling {
       if (sizeMillis < 1) {
         throw new IllegalArgumentException("window sizeMillis=" + sizeMillis + " is below 1");
@@ -50,7 +70,7 @@ public sealed interface Windows {
   }
 
   /** See {@link #sliding}. */
-  record Sliding(long sizeMillis, long slideMillis) implements Aligned {
+  record Sliding(long sizeMillis, long slideMillis) implements Fixed {
     private static final int MAX_PANE_COUNT = 10_000;
 
     public Sliding {
@@ -63,6 +83,16 @@ public sealed interface Windows {
         throw new IllegalArgumentException(
             "window sizeMillis=%d and slideMillis=%d make paneCount=%d exceed %d: use a longer slide that divides the size"
                 .formatted(sizeMillis, slideMillis, paneCount, MAX_PANE_COUNT));
+      }
+    }
+  }
+
+  /** See {@link #calendarDays} and {@link #calendarMonths}. */
+  record Calendar(ChronoUnit unit, ZoneId zone) implements Aligned {
+    public Calendar {
+      requireNonNull(zone, "zone is null");
+      if (unit != ChronoUnit.DAYS && unit != ChronoUnit.MONTHS) {
+        throw new IllegalArgumentException("calendar unit=" + unit + " is not Days or Months");
       }
     }
   }

@@ -35,6 +35,9 @@ public final class Retention {
    */
   public static final String MERGED_PATHS = "merged-paths";
 
+  /** The rules of the time zone of a vertex with calendar windows, in Base64. */
+  public static final String ZONE_RULES = "zone-rules";
+
   /** Precedes the name of a state: the declared defaults that its stored values depend on. */
   public static final String DEFAULTS_PREFIX = "defaults/";
 

@@ -8,7 +8,6 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.window.PaneAssigner;
 import io.weir.runtime.record.CurrentRecord;
-import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
@@ -41,7 +40,6 @@ public final class Combiner {
   private final KeyRepetition repetition = new KeyRepetition();
   private final CurrentRecord record;
   private final Output output;
-  private final long paneMillis;
   private final PaneAssigner assigner;
   private final long maxBytes;
 
@@ -64,15 +62,14 @@ public final class Combiner {
   public Combiner(
       Aggregation<?, Object> aggregation,
       RecordEncoder encoder,
-      long paneMillis,
+      PaneAssigner assigner,
       long maxBytes,
       OperatorContext context,
       Output output) {
     this.table =
         new AccumulatorTable(encoder.getValueCodec(), EncodedMerger.createMerger(aggregation));
     this.keys = encoder.createKeyBatch(context.scheduler());
-    this.paneMillis = paneMillis;
-    this.assigner = new PaneAssigner(paneMillis);
+    this.assigner = assigner;
     this.maxBytes = maxBytes;
     this.record = context.record();
     this.output = output;
@@ -139,7 +136,7 @@ public final class Combiner {
 
   public boolean holdsClosedPane(long watermark) {
     mergeBatch();
-    return watermark >= Times.addMillis(minPaneStart, paneMillis);
+    return watermark >= assigner.findPaneEnd(minPaneStart);
   }
 
   /** Adds the entries that {@link #prepareSnapshot} has kept to {@code snapshot}. */

@@ -51,6 +51,7 @@ public abstract class HotKeyCache implements Consumer<Object> {
       Function<Object, Object> keyFunction,
       Aggregation<Object, Object> aggregation,
       Windows windows,
+      PaneAssigner assigner,
       CurrentRecord record,
       Output output,
       Consumer<Object> bypass) {}
@@ -58,7 +59,6 @@ public abstract class HotKeyCache implements Consumer<Object> {
   final BiFunction<Object, RecordContext, Object> createAccumulator;
   final BinaryOperator<Object> mergeAccumulators;
   final CurrentRecord record;
-  final long paneMillis;
   final PaneAssigner assigner;
   final Output output;
   private final Consumer<Object> bypass;
@@ -77,12 +77,7 @@ public abstract class HotKeyCache implements Consumer<Object> {
     createAccumulator = setup.aggregation().createAccumulator();
     mergeAccumulators = setup.aggregation().mergeAccumulators();
     record = setup.record();
-    paneMillis =
-        switch (setup.windows()) {
-          case Windows.Aligned aligned -> aligned.paneMillis();
-          case Windows.Session session -> session.gapMillis();
-        };
-    assigner = new PaneAssigner(paneMillis);
+    assigner = setup.assigner();
     output = setup.output();
     bypass = setup.bypass();
   }

@@ -3,7 +3,6 @@ package io.weir.runtime.combine;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.NoKey;
-import io.weir.runtime.record.Times;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link HotKeyCache} for aligned windows without a key. It holds one pane's accumulator. */
@@ -50,6 +49,6 @@ final class SingleKeyCache extends HotKeyCache {
     stored = requireNonNull(accumulator, "accumulator is null");
     firstTimestamp = timestamp;
     paneStart = assigner.findPane(timestamp);
-    paneEnd = Times.addMillis(paneStart, paneMillis);
+    paneEnd = assigner.findPaneEnd(paneStart);
   }
 }

@@ -13,7 +13,10 @@ import io.weir.runtime.combine.Combiner;
 import io.weir.runtime.combine.HotKeyCache;
 import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.RecordEncoder;
+import io.weir.runtime.operator.window.PaneAssigner;
+import io.weir.runtime.operator.window.ZoneRulesCheck;
 import io.weir.runtime.plan.StateCatalog;
+import io.weir.runtime.plan.WindowBounds;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class WindowEdge extends OutputEdge {
   private static final long MAX_COMBINER_BYTES = 16 * 1024 * 1024;
   private static final String SECTION_PREFIX = "combiner-";
+  private static final String ZONE_SECTION_PREFIX = "zone-rules-";
   private static final ClassCopies WRITERS =
       new ClassCopies(MethodHandles.lookup(), InlinedAccumulatorWriter.class);
 
@@ -42,6 +46,11 @@ final class WindowEdge extends OutputEdge {
 
   private final long latenessMillis;
   private final String section;
+  private final @Nullable ZoneRulesCheck zoneCheck;
+  private final String zoneSection;
+
+  /** No window that ends by this time has records in the coming snapshot's channels. */
+  private long drainedTime = Times.UNKNOWN;
 
   /** A time that closes no pane in the combiner. */
   private long heldTime = Times.UNKNOWN;
@@ -67,17 +76,25 @@ final class WindowEdge extends OutputEdge {
     writer =
         (AccumulatorWriter)
             WRITERS.createInstance(calledClasses, this, record, encoder, keyType, aggregation);
+    int baseEdgeIndex = setup.context().deployment().findBaseEdge(setup.edgeIndex());
+    zoneSection = ZONE_SECTION_PREFIX + setup.edgeIndex();
+    zoneCheck =
+        ZoneRulesCheck.restoreCheck(
+            operation.windows(),
+            setup.getTargetVertex(),
+            setup.context().restored(),
+            ZONE_SECTION_PREFIX + baseEdgeIndex);
     cache =
         HotKeyCache.supportsTypes(keyType, aggregation.type())
-            ? createCache(keyType, aggregation, operation.windows())
+            ? createCache(setup, keyType, aggregation, operation.windows())
             : null;
     cacheTime = cache == null ? Times.END : Times.UNKNOWN;
     combiner =
-        operation.windows() instanceof Windows.Aligned panes
+        operation.windows() instanceof Windows.Aligned
             ? new Combiner(
                 aggregation,
                 encoder,
-                panes.paneMillis(),
+                createAssigner(setup, operation.windows()),
                 computeCombinerBytes(setup),
                 setup.context(),
                 this::writeCombined)
@@ -86,9 +103,7 @@ final class WindowEdge extends OutputEdge {
         setup.graph().getInputProperties(setup.getEdge().consumer(), 0).latenessMillis();
     section = SECTION_PREFIX + setup.edgeIndex();
     if (combiner != null) {
-      combiner.flushSnapshot(
-          setup.context().restored(),
-          SECTION_PREFIX + setup.context().deployment().findBaseEdge(setup.edgeIndex()));
+      combiner.flushSnapshot(setup.context().restored(), SECTION_PREFIX + baseEdgeIndex);
     }
   }
 
@@ -138,6 +153,7 @@ final class WindowEdge extends OutputEdge {
       combiner.prepareSnapshot(
           emptyChannels ? Times.END : Times.subtractMillis(time, latenessMillis));
       heldTime = time;
+      drainedTime = emptyChannels ? Times.subtractMillis(time, latenessMillis) : Times.UNKNOWN;
     }
     cacheTime = caching ? super.getTime() : Times.END;
   }
@@ -158,6 +174,9 @@ final class WindowEdge extends OutputEdge {
     if (combiner != null) {
       combiner.writeSnapshot(snapshot, section);
     }
+    if (zoneCheck != null) {
+      zoneCheck.writeSnapshot(snapshot, zoneSection, drainedTime);
+    }
   }
 
   @Override
@@ -165,8 +184,19 @@ final class WindowEdge extends OutputEdge {
     return Math.min(cacheTime, isCombining() ? heldTime : super.getTime());
   }
 
+  private PaneAssigner createAssigner(EdgeSetup setup, Windows windows) {
+    return switch (windows) {
+      case Windows.Aligned aligned ->
+          new PaneAssigner(WindowBounds.createBounds(aligned, setup.getTargetVertex()), zoneCheck);
+      case Windows.Session session -> new PaneAssigner(session.gapMillis());
+    };
+  }
+
   private HotKeyCache createCache(
-      Class<Object> keyType, Aggregation<Object, Object> aggregation, Windows windows) {
+      EdgeSetup setup,
+      Class<Object> keyType,
+      Aggregation<Object, Object> aggregation,
+      Windows windows) {
     HotKeyCache.Output output =
         windows instanceof Windows.Session ? this::writeSessionPart : this::writePanePart;
     return HotKeyCache.createCache(
@@ -176,6 +206,7 @@ final class WindowEdge extends OutputEdge {
             encoder.getKeyFunction(),
             aggregation,
             windows,
+            createAssigner(setup, windows),
             record,
             output,
             this));

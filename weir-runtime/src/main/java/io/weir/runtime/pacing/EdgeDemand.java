@@ -4,6 +4,7 @@ import io.weir.api.Windows;
 import io.weir.api.graph.Operation;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Times;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -45,9 +46,7 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
       if (windows != null) {
         long latenessMillis =
             graph.getInputProperties(edge.consumer(), edge.input().port()).latenessMillis();
-        schedules.add(
-            new CloseSchedule(
-                windows.slideMillis(), Times.addMillis(windows.sizeMillis(), latenessMillis)));
+        schedules.add(createSchedule(windows, latenessMillis));
       } else if (!visitedVertices.get(edge.targetVertex())) {
         visitedVertices.set(edge.targetVertex());
         graph.getEdges().stream()
@@ -56,6 +55,13 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
       }
     }
     return new EdgeDemand(needsMarker, schedules);
+  }
+
+  /** The current offset of every time zone is a multiple of 15 minutes. */
+  private static CloseSchedule createSchedule(Windows.Aligned windows, long delayMillis) {
+    return windows instanceof Windows.Fixed fixed
+        ? new CloseSchedule(fixed.slideMillis(), Times.addMillis(fixed.sizeMillis(), delayMillis))
+        : new CloseSchedule(Duration.ofMinutes(15).toMillis(), delayMillis);
   }
 
   /** Returns the first log time after {@code time} that closes a window, or {@link Times#END}. */
@@ -67,7 +73,7 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
     return closeTime;
   }
 
-  /** Returns null unless {@code operation} has tumbling or sliding windows. */
+  /** Returns null unless {@code operation} has aligned windows. */
   public static Windows.@Nullable Aligned findAlignedWindows(Operation operation) {
     return switch (operation) {
       case Operation.AggregateWindows<?, ?, ?> aggregate

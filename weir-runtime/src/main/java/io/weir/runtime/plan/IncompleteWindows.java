@@ -16,6 +16,7 @@ import io.weir.runtime.record.Times;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +26,28 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IncompleteWindows {
   private final ToLongFunction<Node> skippedTimeFunction;
+  private final BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction;
   private final Map<Integer, Long> missingTimesByNode = new HashMap<>();
 
-  private IncompleteWindows(ToLongFunction<Node> skippedTimeFunction) {
+  private IncompleteWindows(
+      BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction,
+      ToLongFunction<Node> skippedTimeFunction) {
+    this.boundsFunction = boundsFunction;
     this.skippedTimeFunction = skippedTimeFunction;
   }
 
   /** Returns the operation of {@code node}, with a function that skips its incomplete windows. */
   public static Operation guardOperation(Node node, JobPlan plan, CurrentRecord current) {
     Windows windows = findWindows(node);
+    BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction =
+        (window, aligned) ->
+            WindowBounds.createBounds(aligned, plan.vertices().get(plan.findVertex(window.name())));
     long missingTime =
         windows == null
             ? NOTHING_SKIPPED
             : findMaxMissingTime(
                 node,
+                boundsFunction,
                 source ->
                     SourceStart.readFrom(plan, source.name()) instanceof SourceStart start
                             && !start.exemptIds().contains(node.name())
@@ -55,7 +64,11 @@ public final class IncompleteWindows {
     return switch (node.operation()) {
       case Operation.AggregateWindows<?, ?, ?> aggregate -> guardAggregation(aggregate, lastStart);
       case Operation.GroupWindows<?, ?, ?, ?> group -> guardCoGroup(group, lastStart);
-      case Operation.JoinWindows<?, ?, ?> join -> guardJoin(join, lastStart, current);
+      case Operation.JoinWindows<?, ?, ?> join ->
+          guardJoin(
+              join,
+              boundsFunction.apply(node, join.windows()).findLastTimestamp(lastStart),
+              current);
       default -> node.operation();
     };
   }
@@ -76,8 +89,11 @@ public final class IncompleteWindows {
    *
    * @param skippedTimeFunction returns that timestamp for a source
    */
-  static long findMaxMissingTime(Node node, ToLongFunction<Node> skippedTimeFunction) {
-    return new IncompleteWindows(skippedTimeFunction).findInputTime(node);
+  static long findMaxMissingTime(
+      Node node,
+      BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction,
+      ToLongFunction<Node> skippedTimeFunction) {
+    return new IncompleteWindows(boundsFunction, skippedTimeFunction).findInputTime(node);
   }
 
   private long findInputTime(Node node) {
@@ -110,9 +126,7 @@ public final class IncompleteWindows {
     return switch (findWindows(node)) {
       case null -> time;
       case Windows.Session _ -> Times.END;
-      case Windows.Aligned aligned ->
-          Times.addMillis(
-              time, aligned.sizeMillis() - 1 - Math.floorMod(time, aligned.slideMillis()));
+      case Windows.Aligned aligned -> boundsFunction.apply(node, aligned).findLastTimestamp(time);
     };
   }
 
@@ -152,8 +166,7 @@ public final class IncompleteWindows {
 
   /** The timestamp of a result is the last millisecond of its window. */
   private static <T, U, R> Operation guardJoin(
-      Operation.JoinWindows<T, U, R> join, long lastStart, CurrentRecord current) {
-    long lastTimestamp = Times.addMillis(lastStart, join.windows().sizeMillis() - 1);
+      Operation.JoinWindows<T, U, R> join, long lastTimestamp, CurrentRecord current) {
     return new Operation.JoinWindows<T, U, R>(
         join.windows(),
         (left, right, output) -> {

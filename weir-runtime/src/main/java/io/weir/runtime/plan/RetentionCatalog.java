@@ -1,5 +1,6 @@
 package io.weir.runtime.plan;
 
+import io.weir.api.Windows;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
@@ -73,6 +74,8 @@ public final class RetentionCatalog {
       states.addAll(
           SinkRules.createEntries(
               planned, write.sink(), holdsJoinedRecords(graph, head), previous));
+    } else if (IncompleteWindows.findWindows(head) instanceof Windows.Calendar calendar) {
+      states.add(PlannedZoneRules.createEntry(calendar.zone()));
     }
     planned.listOperatorIds().forEach(id -> states.addAll(inputs.createEntries(id)));
     if (sortedIds.contains(planned.id())) {

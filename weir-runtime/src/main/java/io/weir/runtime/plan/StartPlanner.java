@@ -169,10 +169,15 @@ final class StartPlanner {
         .filter(node -> findMaxMissingTime(node, sourceId) != NOTHING_SKIPPED);
   }
 
-  /** Assumes that only {@code sourceId} skips records, and that they end at the time 0. */
+  /**
+   * Assumes that only {@code sourceId} skips records, that they end at the time 0, and that aligned
+   * windows have 1 ms.
+   */
   private static long findMaxMissingTime(Node window, String sourceId) {
     return IncompleteWindows.findMaxMissingTime(
-        window, source -> source.name().equals(sourceId) ? 0 : NOTHING_SKIPPED);
+        window,
+        (_, _) -> WindowBounds.createTumblingBounds(1),
+        source -> source.name().equals(sourceId) ? 0 : NOTHING_SKIPPED);
   }
 
   private boolean feedsVersions(String sourceId) {

@@ -10,6 +10,7 @@ import io.weir.protocol.job.RepairException;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.plan.OperatorDescriptions;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.WindowBounds;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.DownstreamWatermarks;
@@ -33,7 +34,7 @@ public final class StoredWatermarks {
   /** Versions take effect at their log time, whatever their timestamp. */
   private final boolean hasVersionPort;
 
-  private final long paneMillis;
+  private final WindowBounds bounds;
   private final long[] latenessMillis = new long[2];
   private final long[] watermarks = {Times.UNKNOWN, Times.UNKNOWN};
   private final long[] minTimestamps = {Times.UNKNOWN, Times.UNKNOWN};
@@ -42,11 +43,11 @@ public final class StoredWatermarks {
     hasVersionPort = consumer.operation() instanceof Operation.TemporalJoin;
     section = SECTION_PREFIX + consumer.name();
     // An accumulator that was combined before the shuffle has the start of its pane as timestamp.
-    paneMillis =
+    bounds =
         consumer.operation() instanceof Operation.AggregateWindows<?, ?, ?> aggregation
                 && aggregation.windows() instanceof Windows.Aligned windows
-            ? windows.paneMillis()
-            : 1;
+            ? WindowBounds.createBounds(windows, setup.context().vertex())
+            : WindowBounds.createTumblingBounds(1);
     for (int port = 0; port < (hasVersionPort ? 1 : PhysicalGraph.countPorts(consumer)); port++) {
       latenessMillis[port] = setup.graph().getInputProperties(consumer, port).latenessMillis();
     }
@@ -108,7 +109,7 @@ public final class StoredWatermarks {
   private void raiseWatermark(int port, long watermark) {
     if (watermark > watermarks[port]) {
       watermarks[port] = watermark;
-      minTimestamps[port] = Times.subtractMillis(watermark, Math.floorMod(watermark, paneMillis));
+      minTimestamps[port] = bounds.findPaneStart(watermark);
     }
   }
 

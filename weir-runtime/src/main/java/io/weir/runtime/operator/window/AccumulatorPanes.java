@@ -31,7 +31,7 @@ final class AccumulatorPanes implements Panes {
       KeyedSetup setup,
       Windows.Aligned windows,
       Operation.AggregateWindows<Object, Object, Object> operation) {
-    String name = windows instanceof Windows.Tumbling ? "windows" : "panes";
+    String name = windows instanceof Windows.Sliding ? "panes" : "windows";
     table = PaneTable.openWindows(setup, name, KeyedStore.NO_LIST, windows);
     codec = setup.createValueCodec(0);
     mergeAccumulators = operation.aggregation().mergeAccumulators();

@@ -1,10 +1,10 @@
 package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
-import io.weir.api.Windows;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.runtime.plan.WindowBounds;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -29,8 +29,7 @@ final class MergingFiring implements WindowFiring {
   record State(FiringPosition position, List<FiringPosition> inherited) {}
 
   private final KeyGroupRange range;
-  private final long sizeMillis;
-  private final long slideMillis;
+  private final WindowBounds bounds;
   private final Panes panes;
   private final KeyedEmitter functionContext;
   private final List<FiringPosition> inherited = new ArrayList<>();
@@ -46,11 +45,9 @@ final class MergingFiring implements WindowFiring {
   private long callIndex;
   private long callCount;
 
-  MergingFiring(
-      KeyedSetup setup, Windows.Aligned windows, Panes panes, KeyedEmitter functionContext) {
+  MergingFiring(KeyedSetup setup, WindowBounds bounds, Panes panes, KeyedEmitter functionContext) {
     this.range = setup.context().getKeyGroups();
-    this.sizeMillis = windows.sizeMillis();
-    this.slideMillis = windows.slideMillis();
+    this.bounds = bounds;
     this.panes = panes;
     this.functionContext = functionContext;
     restorePositions(setup.context().restored().readSections(SECTION, State.class));
@@ -59,7 +56,7 @@ final class MergingFiring implements WindowFiring {
 
   @Override
   public long findWindowStart(long pane) {
-    return Math.max(unfiredStart, findFirstStartAfter(Times.subtractMillis(pane, sizeMillis)));
+    return Math.max(unfiredStart, bounds.findFirstWindowStart(pane));
   }
 
   @Override
@@ -112,7 +109,7 @@ final class MergingFiring implements WindowFiring {
   private void finishWindow(Window window) {
     scan = null;
     panes.startKey();
-    unfiredStart = Times.addMillis(window.start(), slideMillis);
+    unfiredStart = bounds.findNextBound(window.start());
     inherited.removeIf(position -> position.windowStart() < unfiredStart);
     panes.removePanesBelow(unfiredStart);
   }
@@ -143,15 +140,11 @@ final class MergingFiring implements WindowFiring {
 
   /** Marks the windows that end after {@code watermark} as unfired. */
   private void reopenWindows(long watermark) {
-    long start = findFirstStartAfter(Times.subtractMillis(watermark, sizeMillis));
+    long start = bounds.findFirstWindowStart(watermark);
     if (watermark != Times.END && start < unfiredStart) {
       unfiredStart = start;
       key = null;
       inherited.clear();
     }
-  }
-
-  private long findFirstStartAfter(long time) {
-    return time + (slideMillis - Math.floorMod(time, slideMillis));
   }
 }

@@ -1,11 +1,13 @@
 package io.weir.runtime.operator.window;
 
-import io.weir.runtime.record.Times;
+import io.weir.runtime.plan.WindowBounds;
 import io.weir.state.keyed.StateTable;
+import org.jspecify.annotations.Nullable;
 
 /** Rounds timestamps down to the start of their pane, which is a valid namespace. */
 public final class PaneAssigner {
-  private final long paneMillis;
+  private final WindowBounds bounds;
+  private final @Nullable ZoneRulesCheck zoneCheck;
 
   /** The bounds of the last pane, which spare most records a division. */
   private long start;
@@ -13,15 +15,32 @@ public final class PaneAssigner {
   private long end;
 
   public PaneAssigner(long paneMillis) {
-    this.paneMillis = paneMillis;
+    this(WindowBounds.createTumblingBounds(paneMillis), null);
+  }
+
+  public PaneAssigner(WindowBounds bounds, @Nullable ZoneRulesCheck zoneCheck) {
+    this.bounds = bounds;
+    this.zoneCheck = zoneCheck;
   }
 
   public long findPane(long timestamp) {
     if (timestamp < start || timestamp >= end) {
-      long validTimestamp = Math.min(timestamp, StateTable.NO_NAMESPACE - 1);
-      start = Times.subtractMillis(validTimestamp, Math.floorMod(validTimestamp, paneMillis));
-      end = Times.addMillis(start, paneMillis);
+      selectPane(Math.min(timestamp, StateTable.NO_NAMESPACE - 1));
     }
     return start;
+  }
+
+  public long findPaneEnd(long pane) {
+    return bounds.findPaneEnd(pane);
+  }
+
+  private void selectPane(long timestamp) {
+    long paneStart = bounds.findPaneStart(timestamp);
+    long paneEnd = bounds.findPaneEnd(paneStart);
+    if (zoneCheck != null) {
+      zoneCheck.checkWindow(timestamp, paneStart, paneEnd);
+    }
+    start = paneStart;
+    end = paneEnd;
   }
 }

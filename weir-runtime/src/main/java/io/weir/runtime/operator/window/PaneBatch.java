@@ -30,8 +30,8 @@ final class PaneBatch {
   private int groupCount;
   private long remainingBits;
 
-  PaneBatch(long paneMillis) {
-    this.assigner = new PaneAssigner(paneMillis);
+  PaneBatch(PaneAssigner assigner) {
+    this.assigner = assigner;
   }
 
   /** Loads the next records of {@code cursor}, without advancing it. */

@@ -88,8 +88,15 @@ public final class PaneTable {
   /** Opens a table whose level 0 also has room for all panes of one window. */
   static PaneTable openWindows(
       KeyedSetup setup, String name, int maxListLength, Windows.Aligned windows) {
-    int paneCount = Math.toIntExact(windows.sizeMillis() / windows.paneMillis());
-    return new PaneTable(setup, name, maxListLength, windows.paneMillis(), paneCount);
+    return switch (windows) {
+      case Windows.Fixed fixed -> {
+        int paneCount = Math.toIntExact(fixed.sizeMillis() / fixed.paneMillis());
+        yield new PaneTable(setup, name, maxListLength, fixed.paneMillis(), paneCount);
+      }
+      // A span need not start at a pane, so the average length of a pane will do.
+      case Windows.Calendar calendar ->
+          new PaneTable(setup, name, maxListLength, calendar.unit().getDuration().toMillis(), 1);
+    };
   }
 
   /** Like {@link StateTable#getValue}. After a rescaling, the key may be on any level. */

@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
+import io.weir.api.Windows;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.record.Times;
@@ -22,10 +23,13 @@ final class StatePrefetcher {
   private long prefetchedStart = StateTable.NO_NAMESPACE;
 
   StatePrefetcher(
-      OperatorContext context, long slideMillis, Panes panes, KeyedEmitter functionContext) {
+      OperatorContext context, Windows.Aligned windows, Panes panes, KeyedEmitter functionContext) {
     this.panes = panes;
     this.functionContext = functionContext;
-    long maxLeadMillis = Math.min(MAX_LEAD_MILLIS, slideMillis / 2);
+    long maxLeadMillis =
+        windows instanceof Windows.Fixed fixed
+            ? Math.min(MAX_LEAD_MILLIS, fixed.slideMillis() / 2)
+            : MAX_LEAD_MILLIS;
     this.leadMillis =
         maxLeadMillis
             - maxLeadMillis * 7 / 8 * context.getTaskIndex() / context.vertex().parallelism();

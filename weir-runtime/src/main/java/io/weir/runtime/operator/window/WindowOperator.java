@@ -8,28 +8,31 @@ import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.keyed.InputWatermarks;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.runtime.plan.WindowBounds;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.keyed.StateTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tumbling and sliding windows. It stores each record once, in its pane, and fires a closed window
- * in key order, in slices between which records and markers pass. It has no timer per key, and a
- * checkpoint holds only the position of the firing.
+ * Tumbling, sliding and calendar windows. It stores each record once, in its pane, and fires a
+ * closed window in key order, in slices between which records and markers pass. It has no timer per
+ * key, and a checkpoint holds only the position of the firing.
  */
 final class WindowOperator implements Operator {
   /** A window of one record takes two steps, so firing keeps up with such windows. */
   private static final int STEPS_PER_CALL = 2 * PaneBatch.CAPACITY;
 
+  private static final String ZONE_SECTION = "zone-rules";
   private static final Window NO_WINDOW = new Window(StateTable.NO_NAMESPACE, Times.END);
 
   private final CurrentRecord current;
   private final TaskSignals signals;
-  private final long sizeMillis;
-  private final long slideMillis;
+  private final WindowBounds bounds;
+  private final @Nullable ZoneRulesCheck zoneCheck;
   private final Panes panes;
   private final PaneTable[] tables;
   private final InputWatermarks watermarks;
@@ -49,18 +52,20 @@ final class WindowOperator implements Operator {
   WindowOperator(KeyedSetup setup, Windows.Aligned windows, List<StateSpec> states, Panes panes) {
     this.current = setup.context().record();
     this.signals = setup.context().signals();
-    this.sizeMillis = windows.sizeMillis();
-    this.slideMillis = windows.slideMillis();
-    this.batch = new PaneBatch(windows.paneMillis());
+    this.bounds = WindowBounds.createBounds(windows, setup.context().vertex());
+    this.zoneCheck =
+        ZoneRulesCheck.restoreCheck(
+            windows, setup.context().vertex(), setup.context().restored(), ZONE_SECTION);
+    this.batch = new PaneBatch(new PaneAssigner(bounds, zoneCheck));
     this.panes = panes;
     this.tables = panes.getTables().toArray(PaneTable[]::new);
     this.watermarks = new InputWatermarks(setup);
     KeyedEmitter functionContext = setup.createEmitter(states);
     this.firing =
-        windows instanceof Windows.Tumbling && panes instanceof AccumulatorPanes accumulators
+        !(windows instanceof Windows.Sliding) && panes instanceof AccumulatorPanes accumulators
             ? new DrainingFiring(accumulators, functionContext)
-            : new MergingFiring(setup, windows, panes, functionContext);
-    this.prefetcher = new StatePrefetcher(setup.context(), slideMillis, panes, functionContext);
+            : new MergingFiring(setup, bounds, panes, functionContext);
+    this.prefetcher = new StatePrefetcher(setup.context(), windows, panes, functionContext);
     findNextWindow();
   }
 
@@ -109,7 +114,7 @@ final class WindowOperator implements Operator {
   /** Firing yields to records, unless the following window has closed too. */
   @Override
   public boolean hasOnlyBackgroundWork() {
-    return watermarks.getMinimum() < Times.addMillis(nextWindow.end(), slideMillis);
+    return watermarks.getMinimum() < bounds.findNextBound(nextWindow.end());
   }
 
   @Override
@@ -122,6 +127,9 @@ final class WindowOperator implements Operator {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     firing.writeSnapshot(snapshot);
+    if (zoneCheck != null) {
+      zoneCheck.writeSnapshot(snapshot, ZONE_SECTION, getOutputTime());
+    }
   }
 
   private boolean isWindowClosed() {
@@ -162,7 +170,7 @@ final class WindowOperator implements Operator {
       nextWindow = NO_WINDOW;
     } else {
       long start = firing.findWindowStart(firstPane);
-      nextWindow = new Window(start, Times.addMillis(start, sizeMillis));
+      nextWindow = new Window(start, bounds.findWindowEnd(start));
     }
   }
 }

@@ -20,7 +20,7 @@ final class PaneBatchTest {
 
   private final CurrentRecord current = new CurrentRecord(0);
   private final RecordCursor cursor = new RecordCursor(current);
-  private final PaneBatch batch = new PaneBatch(PANE_MILLIS);
+  private final PaneBatch batch = new PaneBatch(new PaneAssigner(PANE_MILLIS));
 
   @Test
   void visitsEachRecordOnceAndInOrderWithinItsPane() {

@@ -1,0 +1,21 @@
+# Calendar windows and early results
+
+## Days and months
+
+Three places round a timestamp to its pane: the sender's two caches and the window operator. Each already kept the bounds of the last pane, so only the miss calls `WindowBounds`, and a record of a fixed window runs the same two comparisons as before.
+A calendar window is one pane, so it uses the tumbling window's table and firing.
+
+## A changed time-zone database
+
+The bounds depend on data in each worker's JDK. A sender with other rules than the receiver would merge two days into one accumulator, and a restore with other rules would split an open day into two windows.
+
+| option | verdict |
+| --- | --- |
+| a hash of the rules in the state's layout | Not built: any change of the zone, also of its history, would cost the state. |
+| store the rules in the plan, and use only those | Not built: after a change in law, the job would silently keep the old midnights. |
+| combine in panes of 15 minutes, so that only the receiver reads the rules | Not built: receivers can still disagree, offsets before 1980 are not multiples of it, and a replay of quarter-hourly readings would combine nothing. |
+| require empty channels for an update that changes the rules | Not built: the job that needs this update is failing, and reaches no such checkpoint. |
+| store the rules in the plan, compare each window that gets a record with the worker's rules, and store a hash of the open windows' bounds | Chosen. A rolling JDK upgrade changes nothing until the first day that differs, and the job stops before that day has a record, so an update continues it exactly. |
+
+The sender stores the hash too, since combined accumulators in channels name only their pane's start. It omits closed windows only in a checkpoint with empty channels.
+The hash covers every window from the first open one to the last, so one record that is dated years ahead makes any change until then count.

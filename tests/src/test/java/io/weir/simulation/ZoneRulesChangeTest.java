@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Changes the time-zone database under a job with daily windows. */
 @Tag("simulation")
+@SuppressWarnings("InvalidZoneId") // The test registers its zone.
 final class ZoneRulesChangeTest {
   private static final String ZONE_ID = "Test/Changing";
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();

@@ -27,6 +27,7 @@
     <module>weir-format-protobuf</module>
     <module>weir-cli</module>
     <module>examples/grid</module>
+    <module>examples/outages</module>
     <module>examples/transport</module>
     <module>benchmarks/gridcheck</module>
     <module>benchmarks/workloads/nexmark</module>

@@ -29,6 +29,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Backlogs whose inputs are far apart in event time](input-alignment.md)
 - [Sliding windows, sessions, joins and timers](windows.md)
 - [Calendar windows and early results](calendar-windows.md)
+- [Wall-clock timers that wait for their input](wall-clock-timers.md)
 - [Records that wait for a temporal join](join-wait.md)
 - [A bound for the records that wait for log time](waiting-records.md)
 - [Versions that are a large part of the heap](large-versions.md)

@@ -3,7 +3,6 @@ package io.weir.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Message;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Decoder;
@@ -17,7 +16,6 @@ import io.weir.testing.server.SchemaRegistryServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +91,7 @@ final class KafkaFormatsTest {
             .add(index + " " + timestamp + " " + rowsById.get(id));
         if (index == orderCount / 2) {
           producer.flush();
-          restartBusiestWorker();
+          cluster.restartBusiestWorker();
         }
       }
       var _ =
@@ -157,7 +155,7 @@ final class KafkaFormatsTest {
       }
       var _ = producer.send(new ProducerRecord<>("avro-input", "key", new byte[] {0, 0, 0, 9, 9}));
       waitForStall("the schema registry is unavailable");
-      restartBusiestWorker();
+      cluster.restartBusiestWorker();
       waitForStall("the schema registry is unavailable");
       server.setAvailable(true);
       waitForStall("the schema registry has no schemaId=2313");
@@ -200,14 +198,5 @@ final class KafkaFormatsTest {
     return cluster.runWeir(
         "job submit %s --name %s --param bootstrap-servers=%s %s"
             .formatted(jar, name, cluster.bootstrapServers, options));
-  }
-
-  private static void restartBusiestWorker() throws IOException {
-    JsonNode worker =
-        cluster.listNodes(node -> node.path("task_count").asInt() > 0).stream()
-            .max(Comparator.comparingInt(node -> node.path("task_count").asInt()))
-            .orElseThrow();
-    cluster.sendSignal("KILL", worker);
-    cluster.startNode(worker);
   }
 }

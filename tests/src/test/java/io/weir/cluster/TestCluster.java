@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -233,6 +234,15 @@ final class TestCluster implements AutoCloseable {
           .map(OffsetAndMetadata::offset)
           .toList();
     }
+  }
+
+  void restartBusiestWorker() throws IOException {
+    JsonNode worker =
+        listNodes(node -> node.path("task_count").asInt() > 0).stream()
+            .max(Comparator.comparingInt(node -> node.path("task_count").asInt()))
+            .orElseThrow();
+    sendSignal("KILL", worker);
+    startNode(worker);
   }
 
   void startNode(JsonNode node) throws IOException {

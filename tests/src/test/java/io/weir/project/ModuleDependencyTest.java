@@ -36,6 +36,7 @@ class ModuleDependencyTest {
     "format.avro, api codec format.registry",
     "format.protobuf, api format.registry",
     "examples.grid, api codec connector format",
+    "examples.outages, api codec connector",
     "protocol, api codec",
     "network, api codec protocol",
     "state, api codec protocol",

@@ -29,6 +29,7 @@ final class SeedRunner {
               List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
+          case "wall-clock" -> List.of(WallClockJob::new);
           case "order" -> List.of(RandomJob::createWithOrderMarks);
           case "regions" -> List.of(RegionJob::new, RegionJob::createWithDelayedCounts);
           default ->
@@ -36,6 +37,7 @@ final class SeedRunner {
                   RandomJob::new,
                   RandomJob::createWithDerivedVersions,
                   RandomJob::createWithOrderMarks,
+                  WallClockJob::new,
                   RegionJob::new,
                   RegionJob::createWithDelayedCounts);
         };

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -41,6 +42,9 @@ final class SimulatedSource<T> implements Source<T> {
   private long discoveryMillis;
 
   private int maxCountDelayMillis;
+
+  /** Null for a source that ends with its last record. */
+  private BooleanSupplier endCondition;
 
   SimulatedSource(
       EventQueue queue,
@@ -132,6 +136,13 @@ final class SimulatedSource<T> implements Source<T> {
   /** Answers each request for the partition count after up to {@code millis}, as brokers do. */
   void delayPartitionCounts(int millis) {
     maxCountDelayMillis = millis;
+  }
+
+  /**
+   * Keeps the partitions open until {@code condition} holds, and answers end offsets like brokers.
+   */
+  void keepOpenUntil(BooleanSupplier condition) {
+    endCondition = condition;
   }
 
   /** Lets a job start from a savepoint that precedes acknowledged records. */
@@ -280,6 +291,22 @@ final class SimulatedSource<T> implements Source<T> {
     }
 
     @Override
+    public CompletableFuture<Long> fetchEndOffset(int partition) {
+      if (endCondition == null) {
+        return SourceReader.super.fetchEndOffset(partition);
+      }
+      long endOffset =
+          partitions.get(partition).stream()
+              .filter(entry -> entry.logTime() <= queue.getMillis())
+              .count();
+      var result = new CompletableFuture<Long>();
+      queue.scheduleAfterMillis(
+          queue.random.nextInt(queue.random.nextInt(200) == 0 ? 3000 : 50),
+          () -> result.complete(endOffset));
+      return result;
+    }
+
+    @Override
     public boolean pollRecords(SourceOutput<T> output) {
       for (Map.Entry<Integer, Integer> position : offsets.entrySet()) {
         List<Entry<T>> entries = partitions.get(position.getKey());
@@ -301,7 +328,8 @@ final class SimulatedSource<T> implements Source<T> {
             return true;
           }
         }
-        if (position.getValue() == entries.size()) {
+        if (position.getValue() == entries.size()
+            && (endCondition == null || endCondition.getAsBoolean())) {
           output.finishPartition(position.getKey());
         }
       }

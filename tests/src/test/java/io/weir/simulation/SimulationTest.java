@@ -28,6 +28,11 @@ final class SimulationTest {
     new Simulation(seed, directory, RandomJob::createWithOrderMarks).runSimulation();
   }
 
+  @SeededTest(seedCount = 30)
+  void firesNoWallClockTimerBeforeItsRecordsUnderFaults(long seed) {
+    new Simulation(seed, directory, WallClockJob::new).runSimulation();
+  }
+
   /** This seed loses the majority on one worker with the least state memory. */
   @Test
   void keepsReadingWithoutAMajorityWhileStateMemoryIsExhausted() {

@@ -58,9 +58,9 @@ public interface SourceReader<T> extends AutoCloseable {
 
   /**
    * Requests the offset after everything that was written to {@code partition} before this call,
-   * uncommitted records included. A partition is idle only once its position has reached it. The
-   * result stays incomplete while the log is unreachable. The runtime repeats a completed request
-   * at once, so the reader limits the rate.
+   * uncommitted records included. A partition is idle, and wall-clock timers fire, only once its
+   * position has reached it. The result stays incomplete while the log is unreachable. The runtime
+   * repeats a completed request at once, so the reader limits the rate.
    *
    * <p>The default suits only a reader whose {@link #pollRecords} reads the log synchronously.
    */

@@ -10,4 +10,10 @@ public interface ProcessFunction<K, T, R> {
 
   /** Handles a timer of the current key. Timers fire in timestamp order. */
   default void handleTimer(long timestamp, ProcessContext<K, R> context) {}
+
+  /**
+   * Handles a wall-clock timer of the current key. The event time of the call, and so of its
+   * results, is the function's watermark.
+   */
+  default void handleWallClockTimer(long epochMillis, ProcessContext<K, R> context) {}
 }

@@ -151,7 +151,10 @@ public record JobPlan(
     return operator.kind() != OperatorDescription.Kind.PROCESS
         || operator.usesEventTime()
         || vertices.get(findVertex(operator.id())).states.stream()
-            .anyMatch(StateSchema::isDeclaredState);
+            .anyMatch(
+                schema ->
+                    schema.isDeclaredState()
+                        || schema.name().equals(StateSchema.WALL_CLOCK_TIMERS));
   }
 
   /** Returns the index of the vertex {@code id}, or -1. */
@@ -260,6 +263,9 @@ public record JobPlan(
 
     /** The layout of a declared state that an update has removed. */
     public static final String DROPPED_LAYOUT = "dropped";
+
+    /** The name of the entry of a function with wall-clock timers. */
+    public static final String WALL_CLOCK_TIMERS = "wall-clock-timers";
 
     private boolean isDeclaredState() {
       return name.startsWith(STATE_PREFIX) && !layout.equals(DROPPED_LAYOUT);

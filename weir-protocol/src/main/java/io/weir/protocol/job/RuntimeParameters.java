@@ -58,6 +58,9 @@ public final class RuntimeParameters {
    */
   public static final String REPARTITION_SINKS = "weir.repartition-sinks";
 
+  /** The longest time for which wall-clock timers wait for producers after a source's outage. */
+  public static final String MAX_RECONNECT = "weir.max-reconnect-ms";
+
   /** The limit of the records that wait in one task for log time or for earlier records. */
   public static final String MAX_WAITING_BYTES = "weir.max-waiting-bytes";
 
@@ -106,6 +109,7 @@ public final class RuntimeParameters {
           CHECKPOINT_LOG,
           CONSOLIDATION_INTERVAL,
           LINK_SAVEPOINT,
+          MAX_RECONNECT,
           MAX_SKEW,
           MAX_WAITING_BYTES,
           NARROW_PARALLELISM,
@@ -122,6 +126,11 @@ public final class RuntimeParameters {
   private static final Pattern SOURCE_MILLIS_PATTERN = Pattern.compile("([^:]+):(\\d{1,18})");
 
   private RuntimeParameters() {}
+
+  /** Throws IllegalArgumentException for an invalid value. */
+  public static int readMaxReconnectMillis(Map<String, String> parameters) {
+    return new Parameters(parameters).getInt(MAX_RECONNECT, 30_000, 0);
+  }
 
   /** Throws IllegalArgumentException for an unknown name with the prefix {@code weir.}. */
   public static void checkNames(Collection<String> givenNames) {

@@ -59,6 +59,7 @@ public abstract class OutputEdge implements Consumer<Object> {
   final String consumerName;
   private final boolean carriesFrontier;
   final boolean carriesStamps;
+  private final boolean carriesClockMarks;
   public final boolean hasLog;
 
   /**
@@ -84,6 +85,7 @@ public abstract class OutputEdge implements Consumer<Object> {
     this.consumerName = edge.consumer().name();
     this.carriesFrontier = setup.graph().carriesFrontier(edge);
     this.carriesStamps = setup.graph().carriesStamps(edge);
+    this.carriesClockMarks = setup.graph().needsClockMarks(edge.consumer());
     this.hasLog = setup.channelFactory().apply(0).log() != null;
     this.progress = progress;
     onlyReportsProgress =
@@ -358,6 +360,9 @@ public abstract class OutputEdge implements Consumer<Object> {
 
   private void updateFrontier() {
     Frontier frontier = progress.computeFrontier();
+    if (!carriesClockMarks) {
+      frontier.setClockMark(null);
+    }
     var output = new ByteWriter();
     if (carriesFrontier) {
       frontier.writeOffsets(output);

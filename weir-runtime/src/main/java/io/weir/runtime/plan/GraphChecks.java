@@ -45,6 +45,7 @@ public final class GraphChecks {
       checkDeclarations(regions, rules, isStoredSource);
     }
     regions.forEach(EventTimeCheck::checkSources);
+    regions.forEach(WallClockCheck::checkGraph);
     regions.forEach(OrderCheck::checkGraph);
     regions.forEach(SourceRules::checkRecordTypes);
   }

@@ -59,6 +59,7 @@ public final class PhysicalGraph {
   private final BitSet stampConsumers = new BitSet();
   private final BitSet stampProducers = new BitSet();
   private final BitSet keyedSinkAncestors = new BitSet();
+  private final BitSet wallClockAncestors = new BitSet();
 
   /** Builds the job's undivided graph. An invalid one causes an IllegalArgumentException. */
   public PhysicalGraph(Job job, Map<String, String> parameters) {
@@ -87,6 +88,7 @@ public final class PhysicalGraph {
     logical.nodes().forEach(node -> addVertex(getHead(node), new HashSet<>()));
     logical.nodes().forEach(this::addEdges);
     logical.nodes().reversed().forEach(this::markKeyedSinkAncestors);
+    logical.nodes().reversed().forEach(this::markWallClockAncestors);
     logical.nodes().reversed().forEach(this::markStampConsumers);
     logical.nodes().reversed().forEach(this::markFrontierConsumers);
   }
@@ -184,6 +186,7 @@ public final class PhysicalGraph {
   public boolean awaitsStamps(Edge edge) {
     return carriesStamps(edge)
         && (emitsStamps(edge.consumer())
+            || needsClockMarks(edge.consumer())
             || edge.properties().updates() != StreamProperties.Updates.NONE);
   }
 
@@ -197,14 +200,26 @@ public final class PhysicalGraph {
         : needsOffsetOrder(node);
   }
 
+  /** Returns true if {@code node}, or an operator that its records reach, has wall-clock timers. */
+  public boolean needsClockMarks(Node node) {
+    return wallClockAncestors.get(node.index());
+  }
+
+  /** Returns true for a function with timers of either kind. */
   public static boolean hasTimers(Node node) {
+    return hasWallClockTimers(node)
+        || (node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
+            && handlesTimers(process.function()));
+  }
+
+  public static boolean hasWallClockTimers(Node node) {
     return node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
-        && handlesTimers(process.function());
+        && overridesHandler(process.function(), "handleWallClockTimer");
   }
 
   public static boolean isStatefulProcess(Node node) {
     return node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
-        && (!process.states().isEmpty() || handlesTimers(process.function()));
+        && (!process.states().isEmpty() || hasTimers(node));
   }
 
   /** Returns true if a reorder buffer depends on the frontier of {@code edge}. */
@@ -328,15 +343,20 @@ public final class PhysicalGraph {
     }
   }
 
+  /** Returns true if {@code function} has event-time timers. */
   static boolean handlesTimers(ProcessFunction<?, ?, ?> function) {
+    return overridesHandler(function, "handleTimer");
+  }
+
+  private static boolean overridesHandler(ProcessFunction<?, ?, ?> function, String methodName) {
     try {
       return function
               .getClass()
-              .getMethod("handleTimer", long.class, ProcessContext.class)
+              .getMethod(methodName, long.class, ProcessContext.class)
               .getDeclaringClass()
           != ProcessFunction.class;
     } catch (NoSuchMethodException exception) {
-      throw new LinkageError("ProcessFunction lacks handleTimer", exception);
+      throw new LinkageError("ProcessFunction lacks " + methodName, exception);
     }
   }
 
@@ -357,6 +377,15 @@ public final class PhysicalGraph {
     }
   }
 
+  private void markWallClockAncestors(Node node) {
+    if (needsClockMarks(node) || hasWallClockTimers(node)) {
+      wallClockAncestors.set(node.index());
+      node.inputs().stream()
+          .filter(input -> input.port() == 0)
+          .forEach(input -> wallClockAncestors.set(input.output().node().index()));
+    }
+  }
+
   /** Stamps start at the nearest sources and combining operators. */
   private void markStampConsumers(Node node) {
     if (node.operation() instanceof Operation.Read
@@ -364,6 +393,7 @@ public final class PhysicalGraph {
       return;
     }
     if (emitsStamps(node)
+        || needsClockMarks(node)
         || (dependsOnOrder(node)
             && getInputProperties(node, 0).updates() == StreamProperties.Updates.NEED_STAMPS)) {
       stampConsumers.set(node.index());

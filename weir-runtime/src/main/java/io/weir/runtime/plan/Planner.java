@@ -94,6 +94,7 @@ public final class Planner {
       throws IOException {
     var _ = RuntimeParameters.readMillisBySource(job.parameters(), RuntimeParameters.MAX_SKEW);
     var _ = RuntimeParameters.readMaxWaitingBytes(job.parameters());
+    var _ = RuntimeParameters.readMaxReconnectMillis(job.parameters());
     var _ = StoreReadLimit.parseLimit(job);
     List<PhysicalGraph> regions = graph.listRegionGraphs();
     GraphChecks.checkRegions(regions, previousPlan);

@@ -136,6 +136,10 @@ public final class StateCatalog {
       case Operation.ProcessKeys<?, ?, ?> process -> {
         entries.add(describeInput(node, 0, "process").withoutRetention());
         process.states().forEach(spec -> entries.add(describeState(spec)));
+        if (PhysicalGraph.hasWallClockTimers(node)) {
+          entries.add(
+              new StateDeclaration(JobPlan.StateSchema.WALL_CLOCK_TIMERS, "timers", long.class));
+        }
       }
       case Operation.AggregateWindows<?, ?, ?> windows -> {
         entries.add(describeInput(node, 0, windows.windows().toString()));

@@ -14,6 +14,7 @@ public final class Frontier {
 
   private final Long2LongHashMap offsets = new Long2LongHashMap(ABSENT);
   private @Nullable Stamp stamp;
+  private @Nullable ClockMark clockMark;
 
   /** Receives the entries of a frontier. */
   @FunctionalInterface
@@ -27,14 +28,21 @@ public final class Frontier {
     boolean testEntry(int origin, long offset);
   }
 
-  /** Reads the offsets and the stamp, both optional, until the end of {@code input}. */
+  /**
+   * Reads the offsets, the clock mark and the stamp, all optional, until the end of {@code input}.
+   */
   public static Frontier readFrom(ByteReader input) {
     var frontier = new Frontier();
     while (input.getRemaining() > 0) {
       int origin = input.readInt();
       if (origin == Origins.NONE) {
-        frontier.stamp =
-            Stamp.readBefore(input.getArray(), input.getPosition() + input.getRemaining());
+        int end = input.getPosition() + input.getRemaining();
+        frontier.stamp = Stamp.readBefore(input.getArray(), end);
+        int markEnd = end - Stamp.getLengthBefore(input.getArray(), end);
+        if (markEnd > input.getPosition()) {
+          frontier.clockMark =
+              new ClockMark(input.readLong(), Stamp.readBefore(input.getArray(), markEnd));
+        }
         break;
       }
       frontier.lowerOffset(origin, input.readLong());
@@ -50,9 +58,13 @@ public final class Frontier {
         });
   }
 
-  /** Must follow {@link #writeOffsets}. */
+  /** Must follow {@link #writeOffsets}. It includes the clock mark, if there is one. */
   public void writeStamp(ByteWriter output) {
     output.writeInt(Origins.NONE);
+    if (clockMark != null) {
+      output.writeLong(clockMark.epochMillis());
+      clockMark.stamp().writeTo(output);
+    }
     getStamp().writeTo(output);
   }
 
@@ -63,6 +75,14 @@ public final class Frontier {
 
   public void setStamp(Stamp stamp) {
     this.stamp = stamp;
+  }
+
+  public @Nullable ClockMark getClockMark() {
+    return clockMark;
+  }
+
+  public void setClockMark(@Nullable ClockMark clockMark) {
+    this.clockMark = clockMark;
   }
 
   /** Returns true if there are no offsets. */

@@ -8,6 +8,7 @@ import io.weir.runtime.channel.InputChannel;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StreamProperties;
+import io.weir.runtime.record.ClockMark;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
@@ -223,6 +224,7 @@ final class InputGate {
     var frontier = new Frontier();
     if (!stampedChannels.isEmpty()) {
       frontier.setStamp(getFrontierStamp());
+      frontier.setClockMark(mergeClockMarks());
     }
     for (InputChannel channel : channels) {
       channel
@@ -253,6 +255,19 @@ final class InputGate {
 
   long getRecordCount() {
     return cursor.getVisitedCount();
+  }
+
+  /** Returns null until each channel whose stamps are awaited has delivered a mark. */
+  private @Nullable ClockMark mergeClockMarks() {
+    ClockMark merged = null;
+    for (InputChannel channel : stampedChannels) {
+      ClockMark mark = channel.getFrontier().getClockMark();
+      if (mark == null) {
+        return null;
+      }
+      merged = merged == null ? mark : merged.mergeWith(mark);
+    }
+    return merged;
   }
 
   private void requeueChannel(ReadyChannel ready) {

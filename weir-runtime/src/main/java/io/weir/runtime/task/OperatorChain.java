@@ -33,6 +33,7 @@ import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.operator.source.BufferWaits;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.operator.source.SourceSetup;
+import io.weir.runtime.operator.source.WallClockObserver;
 import io.weir.runtime.operator.window.WindowOperators;
 import io.weir.runtime.plan.GraphChecks;
 import io.weir.runtime.plan.IncompleteWindows;
@@ -92,6 +93,7 @@ final class OperatorChain {
   private final ResultSequencer sequencer;
   private final boolean sorted;
   private @Nullable VersionPositions versionPositions;
+  private @Nullable WallClockObserver wallClock;
 
   /** By the join's name and the producer's operator count, the edge that carries all versions. */
   private final Map<List<Object>, Consumer<Object>> versionInputs = new HashMap<>();
@@ -243,6 +245,7 @@ final class OperatorChain {
     return switch (IncompleteWindows.guardOperation(node, setup.getPlan(), context.record())) {
       case Operation.Read<?> read -> {
         source = createSource(node, (Operation.Read<Object>) read, targets);
+        wallClock = setup.graph().needsClockMarks(node) ? source.observeWallClock() : null;
         yield source;
       }
       case Operation.Write<?> write -> {
@@ -254,7 +257,8 @@ final class OperatorChain {
               createKeyedSetup(node, targets),
               (Operation.ProcessKeys<Object, Object, Object>) process,
               versionPositions,
-              sorted);
+              sorted,
+              this::computeInputFrontier);
       case Operation.AggregateWindows<?, ?, ?> aggregate ->
           WindowOperators.createAggregator(
               createKeyedSetup(node, targets),
@@ -441,10 +445,12 @@ final class OperatorChain {
 
               @Override
               public Frontier computeFrontier() {
-                Frontier frontier = gate.computeFrontier();
-                operators.getFirst().updateFrontier(frontier);
+                Frontier frontier = computeInputFrontier();
                 if (stamper != null) {
                   stamper.updateFrontier(frontier);
+                }
+                if (wallClock != null) {
+                  wallClock.markFrontier(frontier);
                 }
                 operators
                     .subList(1, operatorCount)
@@ -454,6 +460,13 @@ final class OperatorChain {
             });
     outputEdges.put(edgeIndex, edge);
     return edge;
+  }
+
+  /** Returns the frontier of the records that the first operator has not processed. */
+  private Frontier computeInputFrontier() {
+    Frontier frontier = gate.computeFrontier();
+    operators.getFirst().updateFrontier(frontier);
+    return frontier;
   }
 
   private long getLateness(Node node) {

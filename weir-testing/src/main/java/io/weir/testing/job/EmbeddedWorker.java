@@ -95,7 +95,7 @@ final class EmbeddedWorker implements CoordinatorClient {
                 SUBMISSION_MILLIS,
                 "test",
                 "",
-                Map.copyOf(parameters),
+                addDefaults(parameters),
                 List.of(),
                 1)
             .withRegion(Savepoint.JOB_ID, RegionRole.UNDIVIDED);
@@ -230,6 +230,13 @@ final class EmbeddedWorker implements CoordinatorClient {
     Deployment.Base base = alignCheckpoint();
     stopJob();
     return base;
+  }
+
+  /** A step of the driver's clock is no outage of its sources. */
+  private static Map<String, String> addDefaults(Map<String, String> parameters) {
+    var result = new HashMap<>(parameters);
+    result.putIfAbsent(RuntimeParameters.MAX_RECONNECT, "0");
+    return Map.copyOf(result);
   }
 
   private Deployment.Base alignCheckpoint() {

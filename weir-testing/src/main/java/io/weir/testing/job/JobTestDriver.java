@@ -136,13 +136,17 @@ public final class JobTestDriver implements AutoCloseable {
     }
   }
 
-  /** Advances the wall clock, which starts at epoch millisecond 0 and drives idle timeouts. */
+  /**
+   * Processes all input, advances the wall clock, and applies the idle timeouts and wall-clock
+   * timers that are then due. The clock starts at epoch millisecond 0.
+   */
   public void advanceClock(Duration duration) {
     runUntilIdle();
     scheduler.advanceClock(duration);
+    runUntilIdle();
   }
 
-  /** Ends all sources, which closes every window and fires every timer. */
+  /** Ends all sources, which closes every window and fires every event-time timer. */
   public void finishInput() {
     finished = true;
     inputs.values().forEach(InputLog::finishLog);

@@ -9,6 +9,7 @@ import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * until it is full or a snapshot needs them.
  */
 final class NearTimers {
+  private static final String TABLE = "timers";
+  private static final String ALTERNATE_TABLE = "timers-alternate";
   private static final long MAX_HEAP_BYTES = 1024 * 1024;
   private static final int MAX_TIME_COUNT = 512;
   private static final int CACHE_SIZE = 256;
@@ -42,9 +45,13 @@ final class NearTimers {
   private long firstHeapTime = StateTable.NO_NAMESPACE;
   private long firstStoredTime;
 
-  NearTimers(KeyedStore store, long memoryBytes) {
-    this.table = store.getTable("timers", KeyedStore.NO_LIST);
-    this.alternateTable = store.getTable("timers-alternate", KeyedStore.NO_LIST);
+  static Stream<String> streamTableNames(String prefix) {
+    return Stream.of(prefix + TABLE, prefix + ALTERNATE_TABLE);
+  }
+
+  NearTimers(KeyedStore store, String prefix, long memoryBytes) {
+    this.table = store.getTable(prefix + TABLE, KeyedStore.NO_LIST);
+    this.alternateTable = store.getTable(prefix + ALTERNATE_TABLE, KeyedStore.NO_LIST);
     this.maxHeapBytes = Math.min(MAX_HEAP_BYTES, memoryBytes / 4);
     this.firstStoredTime = findFirstStoredTime();
   }

@@ -6,11 +6,15 @@ import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.Codec;
 import io.weir.api.state.StateSpec;
+import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.operator.TimestampFloor;
+import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a process function on records and timers. */
@@ -29,17 +33,29 @@ public final class ProcessOperator extends TimerOperator {
   private final TimestampFloor floor;
   private final @Nullable VersionPositions versionPositions;
   private final boolean sorted;
+  private final Scheduler scheduler;
+  private final @Nullable WallClockTimers wallClockTimers;
+  private final TimerQueue.Handler wallClockHandler = new WallClockHandler();
 
   /**
    * {@code versionPositions} is null unless stateful results become versions of a join. If {@code
    * sorted}, records arrive in log time order, and the results of timers keep that order.
+   * Wall-clock timers wait for the frontier that {@code unprocessedInput} returns.
    */
   public ProcessOperator(
       KeyedSetup setup,
       Operation.ProcessKeys<Object, Object, Object> process,
       @Nullable VersionPositions versionPositions,
-      boolean sorted) {
+      boolean sorted,
+      Supplier<Frontier> unprocessedInput) {
     super(setup);
+    scheduler = setup.context().scheduler();
+    if (PhysicalGraph.hasWallClockTimers(setup.node())) {
+      wallClockTimers = new WallClockTimers(setup.context(), setup.store(), unprocessedInput);
+    } else {
+      wallClockTimers = null;
+      WallClockTimers.dropTimers(setup.context(), setup.store());
+    }
     this.versionPositions = versionPositions;
     this.sorted = sorted;
     function = process.function();
@@ -77,7 +93,25 @@ public final class ProcessOperator extends TimerOperator {
 
   @Override
   public boolean acceptsInput(int port) {
-    return !signals.isBlocked() && super.acceptsInput(port);
+    return !signals.isBlocked()
+        && super.acceptsInput(port)
+        && (wallClockTimers == null
+            || outputTime == Times.END
+            || !wallClockTimers.queue.hasDueTimers());
+  }
+
+  /** No result may follow the end of the output, so the remaining wall-clock timers never fire. */
+  @Override
+  public boolean runPendingWork() {
+    return super.runPendingWork()
+        || (wallClockTimers != null
+            && outputTime != Times.END
+            && wallClockTimers.fireTimers(wallClockHandler));
+  }
+
+  @Override
+  public boolean needsSnapshot() {
+    return wallClockTimers != null && outputTime != Times.END && wallClockTimers.needsSnapshot();
   }
 
   @Override
@@ -104,6 +138,9 @@ public final class ProcessOperator extends TimerOperator {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     super.writeSnapshot(snapshot);
+    if (wallClockTimers != null) {
+      wallClockTimers.writeSnapshot(snapshot);
+    }
     floor.writeSnapshot(snapshot);
     if (versionPositions != null) {
       versionPositions.writeSnapshot(snapshot, outputTime);
@@ -111,12 +148,14 @@ public final class ProcessOperator extends TimerOperator {
     snapshot.putSection(SECTION, State.class, new State(outputTime));
   }
 
-  /**
-   * Results carry the timer's timestamp, or the watermark already announced if the timer was set
-   * behind it.
-   */
   @Override
   public void handleTimer(StateKey key, long timestamp) {
+    startTimerCall(key, timestamp);
+    function.handleTimer(timestamp, functionContext);
+  }
+
+  /** Results carry {@code timestamp}, or the watermark already announced if that is later. */
+  private void startTimerCall(StateKey key, long timestamp) {
     long resultTimestamp =
         Math.max(
             Math.max(timestamp, MIN_RESULT_TIMESTAMP),
@@ -132,7 +171,6 @@ public final class ProcessOperator extends TimerOperator {
     if (versionPositions != null) {
       versionPositions.startCall(key);
     }
-    function.handleTimer(timestamp, functionContext);
   }
 
   @Override
@@ -144,6 +182,19 @@ public final class ProcessOperator extends TimerOperator {
                 Math.min(Times.addMillis(timers.getMinDueTime(), latenessMillis), Times.END - 1))
             : inputTime;
     outputTime = Math.max(outputTime, time);
+  }
+
+  private final class WallClockHandler implements TimerQueue.Handler {
+    @Override
+    public void prefetchTimerState(long epochMillis, long[] keyHashes, int count) {
+      functionContext.prefetchMemory(keyHashes, count);
+    }
+
+    @Override
+    public void handleTimer(StateKey key, long epochMillis) {
+      startTimerCall(key, Times.UNKNOWN);
+      function.handleWallClockTimer(epochMillis, functionContext);
+    }
   }
 
   private final class FunctionContext extends KeyedEmitter
@@ -165,6 +216,31 @@ public final class ProcessOperator extends TimerOperator {
     @Override
     public void deleteTimer(long timestamp) {
       timers.deleteTimer(getKeyBytes(), timestamp);
+    }
+
+    @Override
+    public long getWallClockTime() {
+      return wallClockTimers == null ? scheduler.getEpochMillis() : wallClockTimers.getTime();
+    }
+
+    @Override
+    public void registerWallClockTimer(long epochMillis) {
+      getWallClockQueue().registerTimer(getKeyBytes(), epochMillis);
+    }
+
+    @Override
+    public void deleteWallClockTimer(long epochMillis) {
+      getWallClockQueue().deleteTimer(getKeyBytes(), epochMillis);
+    }
+
+    private TimerQueue getWallClockQueue() {
+      if (wallClockTimers == null) {
+        throw new IllegalStateException(
+            "function "
+                + getOperatorName()
+                + " uses a wall-clock timer, but does not override handleWallClockTimer");
+      }
+      return wallClockTimers.queue;
     }
   }
 }

@@ -76,7 +76,7 @@ public abstract class TimerOperator implements Operator, TimerQueue.Handler {
   }
 
   @Override
-  public final boolean runPendingWork() {
+  public boolean runPendingWork() {
     if (!mustFireTimers()) {
       return false;
     }

@@ -10,13 +10,15 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
+import io.weir.state.keyed.StateTable;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * Event-time timers in keyed state. A timer moves down the levels of a {@link TimerWheel} into the
- * {@link NearTimers} when the timers before it have fired. Its key is the record key followed by
- * its timestamp.
+ * Timers in keyed state. A timer moves down the levels of a {@link TimerWheel} into the {@link
+ * NearTimers} when the timers before it have fired. Its key is the record key followed by its
+ * timestamp.
  */
 public final class TimerQueue {
   private static final String SECTION = "timer-wheel";
@@ -37,6 +39,7 @@ public final class TimerQueue {
    */
   record State(long watermark, long wheelTime, long polledTime) {}
 
+  private final String sectionName;
   private final TaskSignals signals;
   private final TimerWheel wheel;
   private final NearTimers nearTimers;
@@ -46,21 +49,47 @@ public final class TimerQueue {
   private final long restoredWatermark;
   private long watermark;
 
+  /** Opens the event-time timers. */
   public TimerQueue(OperatorContext context, KeyedStore store, TimeResets resets) {
+    this(
+        context,
+        store,
+        "",
+        context.discardsStoredTime() ? Times.UNKNOWN : resets.limitWatermark(Times.END));
+  }
+
+  /**
+   * Opens the timers whose stored names have {@code prefix}, with a watermark up to {@code
+   * maxTime}.
+   */
+  TimerQueue(OperatorContext context, KeyedStore store, String prefix, long maxTime) {
+    sectionName = prefix + SECTION;
     List<RestoredState.Section<State>> sections =
-        context.restored().readSections(SECTION, State.class);
+        context.restored().readSections(sectionName, State.class);
     signals = context.signals();
     restoredWatermark = findMinimum(sections, State::watermark);
-    long maxTime = context.discardsStoredTime() ? Times.UNKNOWN : resets.limitWatermark(Times.END);
     watermark = Math.min(maxTime, restoredWatermark);
-    wheel = new TimerWheel(store, Math.min(maxTime, findMinimum(sections, State::wheelTime)));
-    nearTimers = new NearTimers(store, context.memoryBytes());
+    wheel =
+        new TimerWheel(store, prefix, Math.min(maxTime, findMinimum(sections, State::wheelTime)));
+    nearTimers = new NearTimers(store, prefix, context.memoryBytes());
     for (RestoredState.Section<State> section : sections) {
       long polledTime = section.value().polledTime();
       if (polledTime != Times.UNKNOWN) {
         nearTimers.drainNamespace(polledTime, this::registerTimerKey);
         nearTimers.drainNamespace(polledTime + 1, this::registerTimerKey);
       }
+    }
+  }
+
+  /** Deletes the restored timers whose stored names have {@code prefix}, if there are any. */
+  static void dropTimers(OperatorContext context, KeyedStore store, String prefix) {
+    if (!context.restored().readSections(prefix + SECTION, State.class).isEmpty()) {
+      Stream.concat(TimerWheel.streamTableNames(prefix), NearTimers.streamTableNames(prefix))
+          .forEach(
+              name ->
+                  store
+                      .getTable(name, KeyedStore.NO_LIST)
+                      .removeNamespacesBelow(StateTable.NO_NAMESPACE));
     }
   }
 
@@ -84,7 +113,12 @@ public final class TimerQueue {
 
   /** Returns the lower of the watermark and a lower bound on the timers that have yet to fire. */
   public long getMinDueTime() {
-    return Math.min(watermark, Math.min(wheel.getFirstStart(), nearTimers.getFirstTime()));
+    return Math.min(watermark, getFirstTime());
+  }
+
+  /** Returns a lower bound on the timers that have yet to fire. */
+  long getFirstTime() {
+    return Math.min(wheel.getFirstStart(), nearTimers.getFirstTime());
   }
 
   public void registerTimer(StateKey key, long timestamp) {
@@ -115,7 +149,8 @@ public final class TimerQueue {
   public void writeSnapshot(SnapshotWriter snapshot) {
     wheel.storePendingTimers();
     nearTimers.storeHeapTimers();
-    snapshot.putSection(SECTION, State.class, new State(watermark, wheel.getTime(), Times.UNKNOWN));
+    snapshot.putSection(
+        sectionName, State.class, new State(watermark, wheel.getTime(), Times.UNKNOWN));
   }
 
   private void registerTimerKey(StateKey timerKey) {

@@ -7,6 +7,7 @@ import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ final class TimerWheel {
   private static final int MAX_PENDING_COUNT = 32;
   private static final byte[] NO_VALUE = new byte[0];
 
-  private final StateTable[] tables = new StateTable[BUCKET_BITS.length];
+  private final StateTable[] tables;
   private final long[] firstStarts = new long[BUCKET_BITS.length];
   private final StateKey polledKey = new StateKey();
   private final ByteReader ignoredValue = new ByteReader();
@@ -39,10 +40,16 @@ final class TimerWheel {
 
   private int firstLevel;
 
-  TimerWheel(KeyedStore store, long time) {
+  static Stream<String> streamTableNames(String prefix) {
+    return Arrays.stream(BUCKET_BITS).mapToObj(bits -> prefix + "timer-buckets-" + bits);
+  }
+
+  TimerWheel(KeyedStore store, String prefix, long time) {
     this.time = time;
-    Arrays.setAll(
-        tables, level -> store.getTable("timer-buckets-" + BUCKET_BITS[level], KeyedStore.NO_LIST));
+    tables =
+        streamTableNames(prefix)
+            .map(name -> store.getTable(name, KeyedStore.NO_LIST))
+            .toArray(StateTable[]::new);
     Arrays.setAll(firstStarts, level -> tables[level].findNamespace(Long.MIN_VALUE));
     selectFirstLevel();
   }

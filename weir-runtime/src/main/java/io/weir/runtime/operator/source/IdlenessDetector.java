@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * offset that was requested at that time shows nothing beyond its position.
  */
 final class IdlenessDetector {
-  private static final long MIN_OUTAGE_MILLIS = 1000;
+  static final long MIN_OUTAGE_MILLIS = 1000;
 
   private static final long BUSY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

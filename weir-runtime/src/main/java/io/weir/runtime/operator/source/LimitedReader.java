@@ -7,6 +7,7 @@ import io.weir.api.connector.SourceRecord;
 import io.weir.api.io.Decoder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -34,6 +36,10 @@ final class LimitedReader implements SourceReader<Object> {
     Map<Integer, Long> getEndOffsets();
   }
 
+  /** A request that the next reader takes over if the present one is replaced. */
+  private record Request<T>(
+      Function<SourceReader<Object>, CompletableFuture<T>> sender, CompletableFuture<T> result) {}
+
   private final Supplier<SourceReader<Object>> factory;
   private final List<SourcePartition> partitions;
   private final Limits limits;
@@ -51,8 +57,8 @@ final class LimitedReader implements SourceReader<Object> {
   private final Map<Integer, String> finishedIdentities = new HashMap<>();
 
   private final AtomicInteger replacementCount = new AtomicInteger();
+  private final List<Request<?>> requests = new ArrayList<>();
   private SourceReader<Object> reader;
-  private CompletableFuture<Integer> partitionCount = CompletableFuture.completedFuture(0);
   private Map<Integer, Long> acknowledgedOffsets = Map.of();
   private Duration fetchInterval = Duration.ZERO;
 
@@ -75,7 +81,7 @@ final class LimitedReader implements SourceReader<Object> {
     }
 
     // A reader may answer only in a poll, and the task's time waits for the answer.
-    if (isLimited() && partitionCount.isDone() && partitions.stream().allMatch(this::isAtLimit)) {
+    if (isLimited() && !hasPendingRequests() && partitions.stream().allMatch(this::isAtLimit)) {
       return false;
     }
     var limited = new LimitedOutput(output);
@@ -122,8 +128,8 @@ final class LimitedReader implements SourceReader<Object> {
     if (!acknowledgedOffsets.isEmpty()) {
       reader.acknowledgeOffsets(acknowledgedOffsets);
     }
-    if (!partitionCount.isDone()) {
-      forwardResult(reader.fetchPartitionCount(), partitionCount);
+    if (hasPendingRequests()) {
+      requests.forEach(this::forwardResult);
     }
   }
 
@@ -158,9 +164,16 @@ final class LimitedReader implements SourceReader<Object> {
 
   @Override
   public CompletableFuture<Integer> fetchPartitionCount() {
-    partitionCount = new CompletableFuture<>();
-    forwardResult(reader.fetchPartitionCount(), partitionCount);
-    return partitionCount;
+    return sendRequest(SourceReader::fetchPartitionCount);
+  }
+
+  @Override
+  public CompletableFuture<Long> fetchEndOffset(int partition) {
+    return sendRequest(
+        current ->
+            closedPartitions.contains(partition) || isFinished(partition)
+                ? CompletableFuture.completedFuture(Long.MAX_VALUE)
+                : current.fetchEndOffset(partition));
   }
 
   @Override
@@ -217,16 +230,39 @@ final class LimitedReader implements SourceReader<Object> {
     reader.close();
   }
 
+  private boolean isFinished(int index) {
+    return partitions.stream()
+        .anyMatch(partition -> partition.index == index && partition.finished);
+  }
+
+  private boolean hasPendingRequests() {
+    requests.removeIf(request -> request.result().isDone());
+    return !requests.isEmpty();
+  }
+
+  private <T> CompletableFuture<T> sendRequest(
+      Function<SourceReader<Object>, CompletableFuture<T>> sender) {
+    var request = new Request<>(sender, new CompletableFuture<T>());
+    requests.removeIf(earlier -> earlier.result().isDone());
+    requests.add(request);
+    forwardResult(request);
+    return request.result();
+  }
+
   /** A reader may fail its requests when it is closed. Its successor then answers them. */
-  private <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> result) {
+  private <T> void forwardResult(Request<T> request) {
+    CompletableFuture<T> result = request.result();
     int expectedCount = replacementCount.get();
     var _ =
-        source.handle(
-            (value, failure) ->
-                failure == null
-                    ? result.complete(value)
-                    : replacementCount.get() == expectedCount
-                        && result.completeExceptionally(failure));
+        request
+            .sender()
+            .apply(reader)
+            .handle(
+                (value, failure) ->
+                    failure == null
+                        ? result.complete(value)
+                        : replacementCount.get() == expectedCount
+                            && result.completeExceptionally(failure));
   }
 
   private boolean isLimited() {

@@ -62,6 +62,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final SourcePositions positions;
   private SourcePartition lastPartition;
   private @Nullable TemporalJoinOperator fusedOperator;
+  private @Nullable WallClockObserver wallClock;
   private long time = Times.UNKNOWN;
   private long leadLimit = Times.END;
 
@@ -134,6 +135,17 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.fusedOperator = fusedOperator;
   }
 
+  /** Starts the observation that the wall-clock timers behind this source wait for. */
+  public WallClockObserver observeWallClock() {
+    wallClock =
+        new WallClockObserver(
+            context,
+            reader,
+            partitions,
+            eventTime.fixedPartitions() ? null : this::updatePartitionCount);
+    return wallClock;
+  }
+
   @Override
   public boolean runPendingWork() {
     if (((alignment.mustPause(time) || time > leadLimit) && !emitter.spilled.hasDecidedRecords())
@@ -170,6 +182,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     }
     deferral.finishPoll(hasMore, reader::isFetchingReleasedRecords);
     updateTime();
+    if (wallClock != null) {
+      advanceWallClock(wallClock, hasMore);
+    }
     return hasMore || emitter.spilled.hasDecidedRecords();
   }
 
@@ -289,6 +304,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     storedJumps.writeRuns(partitions, snapshot);
     emitter.spilled.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
+    if (wallClock != null) {
+      wallClock.writeSnapshot(snapshot);
+    }
     if (sequential != null) {
 
       sequential.writeSnapshot(snapshot);
@@ -435,6 +453,18 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       created.requestFairReads();
     }
     return created;
+  }
+
+  /** A frontier that keeps changing would refill the channels that a marker waits for. */
+  private void advanceWallClock(WallClockObserver observer, boolean hasMore) {
+    if (context.signals().isDraining() || emitter.spilled.hasDecidedRecords()) {
+      return;
+    }
+    if (time == Times.END) {
+      observer.finishLog();
+    } else {
+      observer.observeLog(!hasMore && getMaxLogTime() <= leadLimit);
+    }
   }
 
   private void updateTime() {

@@ -1,0 +1,44 @@
+# Wall-clock timers that wait for their input
+
+## The problem
+
+An outage alarm must fire when no record arrives, so no record can drive it. An event-time timer stops with the watermark when a whole partition is silent.
+A timer that only reads the clock has the opposite fault: after ten minutes of downtime every timer is overdue, and fires before the backlog that would have deleted it.
+
+The rule is therefore: a timer for the time T fires once the function has processed all records that the logs held at T.
+
+## How the function learns that
+
+A source task requests its end offsets at the time W. Once it has emitted all records before them, it knows that the logs' content at W has left it. Buffers lie between it and the function:
+channels, reorder buffers and temporal joins.
+
+| option | result |
+| --- | --- |
+| Each task asks its sources for their lag | A lag of 0 says nothing about records in channels and buffers, and a stale lag looks like none. |
+| W travels in the checkpoint's marker | A marker overtakes records. A task also forwards it before all of its own have arrived, so it cannot take their minimum. |
+| W merges up the checkpoint tree and returns with the next trigger | Correct with stamps, but an alarm takes three checkpoints instead of one. Not built. |
+| W is a second watermark, which each buffer holds back | Every buffer must then track which of its records preceded which W. |
+| **W travels beside a stamp** | Chosen. |
+
+Stamps already give each record a position in one total order, and every buffer already limits the stamp of the frontier. A `ClockMark` (W, S) states that the logs' content at W has stamps before S.
+No buffer delays it. Marks merge to the lowest W and the highest S, and the function applies one when the frontier of its unprocessed input reaches S.
+A stateful function before a keyed sink has stamps anyway. Before an unkeyed sink, wall-clock timers turn them on.
+
+A job without such timers has no observer, and its frames have no mark. The function computes a frontier only while a timer is due by its own clock.
+
+Stamps start again at a window, and results of event-time timers have no place among the records that were read. A blackout of one partition stops both for all keys, which a timer behind them would report as
+an outage of every key. Those graphs are refused.
+
+## Outages of the log
+
+When a broker returns, its end offsets are true, and the producers still hold their records. The first version discarded a response that took more than 1 s, and paused for as long. It had three holes:
+an attempt that starts late in the outage sees a short request, a task that is paused or backpressured throughout sees none, and after a power loss of the whole site the first request is fast.
+
+So the observer measures the gap between two responses, and checkpoints store the last one's time. After a gap of more than 1 s it ignores requests for as long again, since a producer's exponential backoff is at most about the
+time that it has been failing. Only the user knows the producers' longest backoff, which is `weir.max-reconnect-ms`. Requests continue during a backlog; otherwise a constant lag would look like a series of outages.
+
+The price: a restart cannot be told from an outage of the log, so it delays alarms by its duration once more, and by the age of an idle job's checkpoint.
+
+## What a shared source lacked
+
+`LimitedReader` did not forward `fetchEndOffset`, since only idle timeouts used it and regions cannot share those. Its default would have declared an unreachable log as read.

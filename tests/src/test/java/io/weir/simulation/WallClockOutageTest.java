@@ -1,0 +1,180 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.api.Graph;
+import io.weir.api.Job;
+import io.weir.api.Parameters;
+import io.weir.api.function.ProcessContext;
+import io.weir.api.function.ProcessFunction;
+import io.weir.api.state.ValueSpec;
+import io.weir.protocol.job.JobSpec;
+import io.weir.simulation.ScriptedLog.Item;
+import io.weir.store.MemoryStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Reports the partitions of a log that are silent for 3 s. An alarm that a test does not expect is
+ * a violation. With an odd seed, the timers have a region of their own, which shares the source.
+ */
+@Tag("simulation")
+final class WallClockOutageTest {
+  private static final int TIMEOUT_MILLIS = 3000;
+  private static final ValueSpec<Long> DEADLINE = new ValueSpec<>("deadline", Long.class);
+
+  @TempDir Path directory;
+  private EventQueue queue;
+  private ScriptedLog log;
+  private SimulatedCluster cluster;
+  private ExpectedOutput alarms;
+
+  @SeededTest(seedCount = 4)
+  void raisesAnAlarmSoonAfterABlackoutOfOnePartitionOrOfAll(long seed) {
+    startJob(seed);
+    alarms.addLine("1/silent", "1", 0);
+    writeItems(1, TIMEOUT_MILLIS + 1500);
+    assertThat(alarms.isComplete()).isTrue();
+
+    alarms.addLine("0/silent", "0", 0);
+    writeItems(0, TIMEOUT_MILLIS + 1500);
+    assertThat(alarms.isComplete()).isTrue();
+  }
+
+  @SeededTest(seedCount = 4)
+  void waitsForTheProducersAfterAnOutageOfTheLog(long seed) {
+    startJob(seed);
+    log.reachable = false;
+    writeItems(0, 20_000);
+    log.reachable = true;
+    writeItems(0, 15_000);
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  @SeededTest(seedCount = 4)
+  void waitsForTheProducersAfterAnOutageOfTheLogAndAllWorkers(long seed) {
+    startJob(seed);
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 20_000));
+    writeItems(0, 35_000);
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  @SeededTest(seedCount = 4)
+  void readsTheBacklogOfARecoveryFirst(long seed) {
+    startJob(seed);
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 20_000));
+    writeItems(2, 25_000);
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  @SeededTest(seedCount = 4)
+  void ignoresTheClocksOfWorkersThatStepAhead(long seed) {
+    startJob(seed);
+    cluster.workerIds.forEach(id -> cluster.nodes.get(id).clockOffsetMillis = 3_600_000);
+    writeItems(0, TIMEOUT_MILLIS / 2);
+    cluster.workerIds.forEach(id -> cluster.nodes.get(id).clockOffsetMillis = 0);
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  @SeededTest(seedCount = 4)
+  void coversAnAddedPartition(long seed) {
+    startJob(seed);
+    log.addPartition();
+    writeItems(3, 2 * TIMEOUT_MILLIS);
+    alarms.addLine("2/silent", "2", 0);
+    writeItems(2, 2 * TIMEOUT_MILLIS);
+
+    assertThat(alarms.isComplete()).isTrue();
+  }
+
+  /** Both partitions first continue, so that an alarm of the preceding fault is unexpected. */
+  private void requireOnlyAlarmOfPartition1() {
+    writeItems(2, 40_000);
+    alarms.addLine("1/silent", "1", 0);
+    writeItems(1, 2 * TIMEOUT_MILLIS);
+    assertThat(alarms.isComplete()).as(cluster::describeProgress).isTrue();
+  }
+
+  private void startJob(long seed) {
+    queue = new EventQueue(seed);
+    log = new ScriptedLog(queue);
+    log.addPartition();
+    log.addPartition();
+    alarms = new ExpectedOutput(queue, "alarms");
+    cluster =
+        new SimulatedCluster(
+            queue, directory, (_, commits, faults) -> new AlarmJob(commits, faults, seed % 2 == 1));
+    writeItems(2, 600);
+    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 1 + queue.random.nextInt(3));
+    var _ = cluster.callLeader(leader -> leader.submitJob(spec));
+    writeItems(2, 2 * TIMEOUT_MILLIS);
+  }
+
+  /** Appends to the first {@code partitionCount} partitions, ten times a second. */
+  private void writeItems(int partitionCount, int durationMillis) {
+    for (int count = durationMillis / 100; count > 0; count--) {
+      IntStream.range(0, partitionCount).forEach(log::appendItem);
+      queue.scheduleAfterMillis(100, () -> {});
+      queue.runUntil(100, () -> false);
+    }
+  }
+
+  private final class AlarmJob extends CheckedJob {
+    private final SimulatedSink alarmSink;
+    private final SimulatedSink otherSink;
+    private final boolean hasRegions;
+
+    AlarmJob(CommitHistory commits, MemoryStore.FaultInjector faults, boolean hasRegions) {
+      this.hasRegions = hasRegions;
+      alarmSink = new SimulatedSink(queue, commits, alarms, faults);
+      otherSink = new SimulatedSink(queue, commits, new ExpectedOutput(queue, "other"), faults);
+    }
+
+    @Override
+    public void buildGraph(Graph graph, Parameters parameters) {
+      addOperators(graph, alarmSink, otherSink);
+    }
+
+    @Override
+    Job selectRegion(JobSpec spec) {
+      return (graph, _) ->
+          addOperators(graph, alarmSink.selectRegion(spec), otherSink.selectRegion(spec));
+    }
+
+    private void addOperators(Graph graph, SimulatedSink alarmTarget, SimulatedSink otherTarget) {
+      DataStream<Item> items = graph.readFrom("input", log);
+      items
+          .keyBy(Integer.class, Item::partition)
+          .process("detect", String.class, new Detector(), DEADLINE)
+          .writeTo("alarms", alarmTarget);
+      items.<String>flatMap(String.class, (_, _) -> {}).writeTo("other", otherTarget);
+      if (hasRegions) {
+        graph.addRegion("fast", "alarms");
+      }
+    }
+  }
+
+  private static final class Detector implements ProcessFunction<Integer, Item, String> {
+    @Override
+    public void processRecord(Item item, ProcessContext<Integer, String> context) {
+      long deadlineMillis = item.timestamp() + TIMEOUT_MILLIS;
+      context.deleteWallClockTimer(context.getState(DEADLINE).getOrDefault(deadlineMillis));
+      context.registerWallClockTimer(deadlineMillis);
+      context.getState(DEADLINE).set(deadlineMillis);
+    }
+
+    @Override
+    public void handleWallClockTimer(long epochMillis, ProcessContext<Integer, String> context) {
+      context.emit(context.getKey() + "/silent");
+    }
+  }
+}

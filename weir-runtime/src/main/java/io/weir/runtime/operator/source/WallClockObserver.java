@@ -1,0 +1,184 @@
+package io.weir.runtime.operator.source;
+
+import io.weir.api.connector.SourceReader;
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.job.RuntimeParameters;
+import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.record.ClockMark;
+import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.Times;
+import io.weir.runtime.snapshot.RestoredState;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the wall-clock time up to which a source task has emitted all records of its partitions:
+ * that of a request whose end offsets it has reached. See journal/wall-clock-timers.md.
+ */
+public final class WallClockObserver {
+  private static final String SECTION = "wall-clock";
+  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The stored form. */
+  record State(long responseMillis, long resumeMillis) {}
+
+  /**
+   * The requests of one time.
+   *
+   * @param drained true if the preceding poll had left no record
+   * @param endOffsets one for each of the task's partitions at that time
+   */
+  private record Probe(
+      long epochMillis,
+      boolean drained,
+      CompletableFuture<Integer> partitionCount,
+      List<CompletableFuture<Long>> endOffsets) {}
+
+  private final OperatorContext context;
+  private final Scheduler scheduler;
+  private final SourceReader<?> reader;
+  private final List<SourcePartition> partitions;
+  private final @Nullable IntConsumer partitionCountListener;
+  private final long maxReconnectMillis;
+  private @Nullable Probe unanswered;
+
+  /** An answered probe whose end offsets the task has not reached. */
+  private @Nullable Probe unreached;
+
+  private @Nullable ClockMark mark;
+  private long reachedMillis = Times.UNKNOWN;
+  private long nextRequestNanos;
+
+  /** When the log last answered a probe. */
+  private long responseMillis;
+
+  /** An earlier probe can lack the records that producers have held during an outage. */
+  private long resumeMillis = Times.UNKNOWN;
+
+  /** {@code partitionCountListener} adds to {@code partitions}, and is null if those are fixed. */
+  WallClockObserver(
+      OperatorContext context,
+      SourceReader<?> reader,
+      List<SourcePartition> partitions,
+      @Nullable IntConsumer partitionCountListener) {
+    this.context = context;
+    this.scheduler = context.scheduler();
+    this.reader = reader;
+    this.partitions = partitions;
+    this.partitionCountListener = partitionCountListener;
+    maxReconnectMillis =
+        RuntimeParameters.readMaxReconnectMillis(context.deployment().job().parameters());
+    nextRequestNanos = scheduler.getNanoTime();
+    responseMillis = scheduler.getEpochMillis();
+    for (RestoredState.Section<State> section :
+        context.restored().readSections(SECTION, State.class)) {
+      responseMillis = Math.min(responseMillis, section.value().responseMillis());
+      resumeMillis = Math.max(resumeMillis, section.value().resumeMillis());
+    }
+  }
+
+  /** Sets the mark of {@code frontier}, whose stamp follows all records that have been emitted. */
+  public void markFrontier(Frontier frontier) {
+    if (reachedMillis != Times.UNKNOWN && (mark == null || mark.epochMillis() != reachedMillis)) {
+      mark = new ClockMark(reachedMillis, frontier.getStamp());
+    }
+    frontier.setClockMark(mark);
+  }
+
+  /** Call it after each poll. {@code drained} is true if that has left no record. */
+  void observeLog(boolean drained) {
+    if (unanswered == null && scheduler.getNanoTime() - nextRequestNanos >= 0) {
+      unanswered = sendProbe(drained);
+    }
+    if (unanswered != null && isAnswered(unanswered)) {
+      handleAnswers(unanswered);
+      unanswered = null;
+    }
+    if (unreached != null && isReached(unreached)) {
+      reachedMillis = unreached.epochMillis();
+      unreached = null;
+    }
+  }
+
+  void finishLog() {
+    reachedMillis = Times.END;
+  }
+
+  void writeSnapshot(SnapshotWriter snapshot) {
+    snapshot.putSection(SECTION, State.class, new State(responseMillis, resumeMillis));
+  }
+
+  private Probe sendProbe(boolean drained) {
+    nextRequestNanos = scheduler.getNanoTime() + REQUEST_INTERVAL_NANOS;
+    scheduler.scheduleAction(REQUEST_INTERVAL_NANOS, context.wakeUp());
+    // Either clock may be ahead.
+    return new Probe(
+        Math.min(scheduler.getEpochMillis(), context.leaderEpochMillis().getAsLong()),
+        drained,
+        partitionCountListener == null
+            ? CompletableFuture.completedFuture(0)
+            : wakeUpAfter(reader.fetchPartitionCount()),
+        partitions.stream().map(this::requestEndOffset).toList());
+  }
+
+  private CompletableFuture<Long> requestEndOffset(SourcePartition partition) {
+    return partition.finished
+        ? CompletableFuture.completedFuture(0L)
+        : wakeUpAfter(reader.fetchEndOffset(partition.index));
+  }
+
+  private <T> CompletableFuture<T> wakeUpAfter(CompletableFuture<T> response) {
+    if (!response.isDone()) {
+      var _ = response.whenComplete((_, _) -> context.wakeUp().run());
+    }
+    return response;
+  }
+
+  private boolean isAnswered(Probe probe) {
+    return probe.partitionCount().isDone()
+        && streamUnfinishedIndexes(probe).allMatch(index -> probe.endOffsets().get(index).isDone());
+  }
+
+  private void handleAnswers(Probe probe) {
+    if (partitionCountListener != null) {
+      partitionCountListener.accept(probe.partitionCount().join());
+    }
+    long nowMillis = scheduler.getEpochMillis();
+    long gapMillis = nowMillis - responseMillis;
+    responseMillis = nowMillis;
+    if (gapMillis > IdlenessDetector.MIN_OUTAGE_MILLIS) {
+      // Producers may have been cut off for as long, and their backoff has grown with that time.
+      resumeMillis = Math.max(resumeMillis, nowMillis + gapMillis);
+    }
+    resumeMillis = Math.min(resumeMillis, nowMillis + maxReconnectMillis);
+    if (unreached == null && probe.epochMillis() >= resumeMillis && hasAllEndOffsets(probe)) {
+      unreached = probe;
+    }
+  }
+
+  /** A reader's default end offset is 0 or the largest long, and assumes a poll without a rest. */
+  private boolean hasAllEndOffsets(Probe probe) {
+    return probe.endOffsets().size() == partitions.size()
+        && streamUnfinishedIndexes(probe)
+            .mapToLong(index -> probe.endOffsets().get(index).join())
+            .allMatch(offset -> offset != Long.MAX_VALUE && (offset > 0 || probe.drained()));
+  }
+
+  private boolean isReached(Probe probe) {
+    return streamUnfinishedIndexes(probe)
+        .allMatch(
+            index ->
+                partitions.get(index).findFrontierOffset() - partitions.get(index).offsetBase
+                    >= probe.endOffsets().get(index).join());
+  }
+
+  private IntStream streamUnfinishedIndexes(Probe probe) {
+    return IntStream.range(0, probe.endOffsets().size())
+        .filter(index -> !partitions.get(index).finished);
+  }
+}

@@ -1,5 +1,7 @@
 package io.weir.coordinator.leader;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.adoption.RecordAdoption;
@@ -56,6 +58,8 @@ import org.jspecify.annotations.Nullable;
  * coordinator's mailbox.
  */
 public final class Leader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
+
   private final LeadershipPeriod period;
   private final JobStore store;
   private final WorkerTable workers;
@@ -69,6 +73,7 @@ public final class Leader {
   private final JobLauncher launcher;
   private final ReleaseUpgrade releaseUpgrade;
   private final CrashPolicy crashPolicy;
+  private final long startMillis;
   private boolean ready;
 
   Leader(
@@ -77,6 +82,7 @@ public final class Leader {
       JobStore store,
       WorkerTable workers,
       WorkerLinks links) {
+    startMillis = period.getMillis();
     this.period = period;
     this.store = store;
     this.workers = workers;
@@ -313,6 +319,10 @@ public final class Leader {
         .map(RegionRecord::getRegionId)
         .forEach(savepoints::releaseEarlierPins);
     ready = true;
+    LOGGER.info(
+        "this replica leads term={} after adoptionMillis={}",
+        period.getTerm(),
+        period.getMillis() - startMillis);
     // The roots' pending proposals commit without waiting for their next heartbeats.
     workers
         .listResponsive()

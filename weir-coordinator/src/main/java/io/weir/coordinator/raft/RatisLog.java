@@ -363,6 +363,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               .equals(calls.getLocalId())
           && precondition.getAsBoolean()
           && isFollowerOf(leaderId)) {
+        LOGGER.info("starting an election to replace leader={}", leaderId);
         server.startLeaderElection(
             RaftProtos.StartLeaderElectionRequestProto.newBuilder()
                 .setServerRequest(

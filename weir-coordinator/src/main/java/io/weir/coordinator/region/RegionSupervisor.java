@@ -318,6 +318,7 @@ public final class RegionSupervisor {
 
   private void enterState(RegionState next) {
     assert state.allowsSuccessor(next) : getName() + ": " + state + " cannot lead to " + next;
+    LOGGER.debug("job={} enters state={}", getName(), next.getClass().getSimpleName());
     state = next;
   }
 

@@ -8,7 +8,6 @@ import io.weir.protocol.net.NodeAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A job with a wide and a small region on scripted workers, each on a machine of its own. */
@@ -119,21 +118,10 @@ final class LoadScenario {
         .orElseThrow();
   }
 
-  /** Lets a node run a tenth of the time. */
-  void starveNode(String id, int durationMillis) {
-    cluster.nodes.get(id).pausesBriefly = true;
-    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
-      cluster.nodes.get(id).pausedUntilNanos =
-          cluster.queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(90);
-      cluster.advanceClock(100);
-    }
-    cluster.nodes.get(id).pausesBriefly = false;
-  }
-
   private void runFor(int seconds, boolean starvesSmallRegion) {
     for (int second = 0; second < seconds; second++) {
       if (starvesSmallRegion) {
-        starveNode(
+        cluster.starveNode(
             getSmallRegion().record().deployment().placement().workers().getFirst().id(), 1000);
       } else {
         cluster.advanceClock(1000);

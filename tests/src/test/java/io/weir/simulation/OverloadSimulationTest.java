@@ -117,7 +117,7 @@ final class OverloadSimulationTest {
     int handoverCount = 0;
     for (int count = 0; count < 300; count++) {
       String leaderId = raft.getLeaderId();
-      scenario.starveNode(leaderId, 200);
+      scenario.cluster.starveNode(leaderId, 200);
       handoverCount += raft.getLeaderId().equals(leaderId) ? 0 : 1;
     }
     assertThat(handoverCount).isEqualTo(2);
@@ -126,11 +126,11 @@ final class OverloadSimulationTest {
   @Test
   void leavesAStarvedWorkerOfAWideRegionOnlyIfThatLasts() {
     var scenario = new LoadScenario(5, 12, 2);
-    scenario.starveNode("worker-1", 10_000);
+    scenario.cluster.starveNode("worker-1", 10_000);
     scenario.cluster.advanceClock(5000);
     assertThat(scenario.getAttempt()).isEqualTo(1);
 
-    scenario.starveNode("worker-1", 30_000);
+    scenario.cluster.starveNode("worker-1", 30_000);
     assertThat(scenario.cluster.workers.get(1).getTaskCount()).isZero();
   }
 
@@ -143,11 +143,11 @@ final class OverloadSimulationTest {
       while (!raft.getLeaderId().equals(starvedId)) {
         raft.electLeader();
       }
-      scenario.starveNode(starvedId, 3000);
+      scenario.cluster.starveNode(starvedId, 3000);
       assertThat(raft.getLeaderId()).isNotEqualTo(starvedId);
     }
     String successorId = raft.getLeaderId();
-    scenario.starveNode(starvedId, 30_000);
+    scenario.cluster.starveNode(starvedId, 30_000);
     assertThat(raft.getLeaderId()).isEqualTo(successorId);
     assertThat(scenario.getAttempt()).isEqualTo(1);
   }

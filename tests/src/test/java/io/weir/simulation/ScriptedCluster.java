@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import java.util.concurrent.TimeUnit;
 import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Coordinator;
@@ -113,6 +114,17 @@ final class ScriptedCluster {
 
   void advanceClock(int durationMillis) {
     queue.runUntil(durationMillis, () -> false);
+  }
+
+  /** Lets a node run a tenth of the time. */
+  void starveNode(String id, int durationMillis) {
+    nodes.get(id).pausesBriefly = true;
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      nodes.get(id).pausedUntilNanos =
+          queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(90);
+      advanceClock(100);
+    }
+    nodes.get(id).pausesBriefly = false;
   }
 
   private void startCoordinator(String id) {

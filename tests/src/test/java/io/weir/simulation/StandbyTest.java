@@ -57,6 +57,29 @@ final class StandbyTest {
   }
 
   @Test
+  void movesToTheStandbyHalfASecondAfterTheWorkerIsStarved() throws IOException {
+    startJob("a1", "a2", "b1", "b2", "c1", "c2");
+    NodeAddress standby = getStandby();
+
+    cluster.starveNode(getMember().id(), 500 + TRANSITION_MILLIS);
+
+    assertThat(getMember()).isEqualTo(standby);
+  }
+
+  @Test
+  void keepsAWorkerThatIsStarvedInTurnWithItsStandby() throws IOException {
+    startJob("a1", "b1", "c1");
+
+    for (int index = 0; index < 10; index++) {
+      cluster.starveNode(getStandby().id(), 600);
+      cluster.starveNode(getMember().id(), 600);
+    }
+    cluster.advanceClock(5000);
+
+    assertThat(getRegion().record().deployment().attempt()).isEqualTo(1);
+  }
+
+  @Test
   void toleratesPausesOf300Millis() throws IOException {
     startJob("a1", "b1", "c1");
     for (int index = 0; index < 50; index++) {

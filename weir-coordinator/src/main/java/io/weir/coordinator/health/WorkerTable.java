@@ -311,7 +311,7 @@ public final class WorkerTable {
 
   public boolean isStarved(NodeAddress address) {
     Worker worker = workers.get(address);
-    return worker != null && worker.load.isStarved();
+    return worker != null && (worker.load.isStarved() || keepalives.starvesAlone(address));
   }
 
   /**
@@ -327,7 +327,7 @@ public final class WorkerTable {
     workers.values().stream()
         .filter(
             worker ->
-                worker.heartbeat.stallScore() > 0
+                (worker.heartbeat.stallScore() > 0 || isStarved(worker.address))
                     && starvedHosts.contains(worker.address.hostLabel()))
         .forEach(this::extendStarvation);
   }

@@ -17,7 +17,6 @@ import io.weir.protocol.net.Link;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.net.PeerListener;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -128,8 +127,8 @@ public final class Coordinator {
         withLeader(Leader::reconcileJobs);
       }
       withLeader(current -> current.handleHeartbeat(sender, heartbeat));
-    } else if (message instanceof ControlMessage.Keepalive(List<String> regionIds)) {
-      workers.getKeepalives().recordKeepalive(sender, regionIds);
+    } else if (message instanceof ControlMessage.Keepalive keepalive) {
+      workers.getKeepalives().recordKeepalive(sender, keepalive);
     } else if (message instanceof ControlMessage.Proposal(CommitProposal proposal)) {
       withLeader(current -> current.handleProposal(proposal));
     } else if (message instanceof ControlMessage.PlanResponse response) {
@@ -157,7 +156,7 @@ public final class Coordinator {
       period = new LeadershipPeriod(services.scheduler(), services.log(), mailbox, term);
       leader = new Leader(period, services.state(), services.store(), workers, links);
     }
-    if (reconciling || workers.getKeepalives().hasOverdueSender()) {
+    if (reconciling || workers.getKeepalives().hasSuspect()) {
       withLeader(Leader::reconcileJobs);
     }
     services.scheduler().scheduleAction(TICK_NANOS, () -> mailbox.execute(this::handleTick));

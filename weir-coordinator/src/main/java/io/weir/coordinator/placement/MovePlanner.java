@@ -75,10 +75,10 @@ final class MovePlanner {
             .filter(worker -> worker.load.getUsage().cpuShare() > STARVED_SHARE)
             .toList();
     long responsiveCount = workers.countResponsive();
-    if (2L * normal.size() < responsiveCount) {
-      return null;
-    }
-    starved.removeIf(member -> !starvesAlone(member, normal, responsiveCount));
+    starved.removeIf(
+        member ->
+            !workers.getKeepalives().starvesAlone(member)
+                && !starvesAlone(member, normal, responsiveCount));
     double stateBytes =
         load == null
             ? 0

@@ -38,8 +38,12 @@ public sealed interface ControlMessage {
       List<AttemptReport> reports)
       implements ControlMessage {}
 
-  /** Sent every {@link KeepaliveHistory#INTERVAL_MILLIS}, for the regions that request it. */
-  record Keepalive(List<String> regionIds) implements ControlMessage {}
+  /**
+   * Sent every {@link KeepaliveHistory#INTERVAL_MILLIS}, for the regions that request it.
+   *
+   * @param repeatedStallScore see {@link StallMeter#getRepeatedScore}
+   */
+  record Keepalive(List<String> regionIds, int repeatedStallScore) implements ControlMessage {}
 
   /** Sent to a standby after each of its warm-ups, and to the worker that it would replace. */
   record RequestKeepalives(String regionId) implements ControlMessage {}

@@ -53,12 +53,15 @@ public final class KeepaliveHistory {
    * were regular. They show that the observer was neither paused nor cut off.
    */
   public boolean isSilent(KeepaliveHistory witness, long nowMillis) {
-    double timeoutMillis =
-        Math.clamp(
-            TIMEOUT_PER_GAP * Math.max(peakGapMillis, witness.peakGapMillis),
-            MIN_TIMEOUT_MILLIS,
-            MAX_TIMEOUT_MILLIS);
     return witness.isCurrentAt(nowMillis)
-        && witness.lastMillis - Math.max(lastMillis, witness.regularSinceMillis) > timeoutMillis;
+        && witness.lastMillis - Math.max(lastMillis, witness.regularSinceMillis)
+            > computeTimeoutMillis(witness);
+  }
+
+  public double computeTimeoutMillis(KeepaliveHistory witness) {
+    return Math.clamp(
+        TIMEOUT_PER_GAP * Math.max(peakGapMillis, witness.peakGapMillis),
+        MIN_TIMEOUT_MILLIS,
+        MAX_TIMEOUT_MILLIS);
   }
 }

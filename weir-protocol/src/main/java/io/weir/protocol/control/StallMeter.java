@@ -2,12 +2,11 @@ package io.weir.protocol.control;
 
 import io.weir.protocol.concurrent.Scheduler;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Measures how much this process is kept from running, by the lateness of a timer. Busy event loops
  * do not delay that timer. The score rises only while the process runs less than a third of the
- * time, and a single pause of any length stays below {@link #STARVED_SCORE}.
+ * time, and a single pause of any length stays below {@link #STARVED_SCORE}. Thread-safe.
  */
 public final class StallMeter {
   /** The score from which a process counts as starved. */
@@ -23,31 +22,50 @@ public final class StallMeter {
   private static final int TOLERATED_LATENESS_MILLIS = 2 * ACTIVE_PERIOD_MILLIS;
 
   private final Scheduler scheduler;
-  private final AtomicInteger score = new AtomicInteger();
+
+  private int score;
+
+  /** The largest rise of the score since it was 0. */
+  private long maxIncrement;
+
+  private boolean continuous;
 
   public StallMeter(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  public int getScore() {
-    return score.get();
+  public synchronized int getScore() {
+    return score;
+  }
+
+  /** Returns the score without its longest pause, so that a single pause of any length gives 0. */
+  public synchronized int getRepeatedScore() {
+    return (int) Math.max(0, score - maxIncrement);
+  }
+
+  /** While {@code continuous} is true, the first stall is measured whole and without delay. */
+  public synchronized void setContinuous(boolean continuous) {
+    this.continuous = continuous;
   }
 
   public void scheduleSample() {
-    long periodNanos =
-        TimeUnit.MILLISECONDS.toNanos(getScore() == 0 ? IDLE_PERIOD_MILLIS : ACTIVE_PERIOD_MILLIS);
+    long periodNanos = TimeUnit.MILLISECONDS.toNanos(selectPeriodMillis());
     long dueNanos = scheduler.getNanoTime() + periodNanos;
     scheduler.scheduleAction(
         periodNanos,
         () -> {
-          long latenessMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - dueNanos);
-          score.set(
-              Math.clamp(
-                  getScore()
-                      + Math.min(latenessMillis - TOLERATED_LATENESS_MILLIS, MAX_SCORE_PER_PAUSE),
-                  0,
-                  MAX_SCORE));
+          recordLateness(TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - dueNanos));
           scheduleSample();
         });
+  }
+
+  private synchronized int selectPeriodMillis() {
+    return score == 0 && !continuous ? IDLE_PERIOD_MILLIS : ACTIVE_PERIOD_MILLIS;
+  }
+
+  private synchronized void recordLateness(long latenessMillis) {
+    long increment = Math.min(latenessMillis - TOLERATED_LATENESS_MILLIS, MAX_SCORE_PER_PAUSE);
+    score = Math.clamp(score + increment, 0, MAX_SCORE);
+    maxIncrement = score == 0 ? 0 : Math.max(maxIncrement, increment);
   }
 }

@@ -115,7 +115,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
     this.stallMeter = new StallMeter(scheduler);
     this.cpuTimes = scheduler.getCpuTimes();
     this.silentCoordinators = new SilentPeers(scheduler::getNanoTime);
-    this.keepalives = new KeepaliveSender(scheduler, this::sendKeepalive);
+    this.keepalives = new KeepaliveSender(scheduler, stallMeter, this::sendKeepalive);
   }
 
   /** Returns the store for the worker's tasks, whose stalled writes this session reports. */

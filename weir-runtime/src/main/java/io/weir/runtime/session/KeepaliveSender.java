@@ -1,5 +1,6 @@
 package io.weir.runtime.session;
 
+import io.weir.protocol.control.StallMeter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.KeepaliveHistory;
@@ -21,13 +22,15 @@ final class KeepaliveSender {
       TimeUnit.MILLISECONDS.toNanos(KeepaliveHistory.INTERVAL_MILLIS);
 
   private final Scheduler scheduler;
+  private final StallMeter stallMeter;
   private final Consumer<byte[]> messageSender;
   private final Map<String, Long> requestNanosByRegion = new TreeMap<>();
   private final Set<String> deployedRegionIds = new HashSet<>();
   private boolean scheduled;
 
-  KeepaliveSender(Scheduler scheduler, Consumer<byte[]> messageSender) {
+  KeepaliveSender(Scheduler scheduler, StallMeter stallMeter, Consumer<byte[]> messageSender) {
     this.scheduler = scheduler;
+    this.stallMeter = stallMeter;
     this.messageSender = messageSender;
   }
 
@@ -50,7 +53,7 @@ final class KeepaliveSender {
 
   private void sendKeepalive() {
     List<String> regionIds = advanceRequests();
-    messageSender.accept(new ControlMessage.Keepalive(regionIds).encodeMessage());
+    messageSender.accept(new ControlMessage.Keepalive(regionIds, stallMeter.getRepeatedScore()).encodeMessage());
     if (!regionIds.isEmpty()) {
       scheduler.scheduleAction(INTERVAL_NANOS, this::sendKeepalive);
     }
@@ -66,6 +69,7 @@ final class KeepaliveSender {
                     && scheduler.getNanoTime() - request.getValue()
                         > JobHost.WARM_UP_LIFETIME_NANOS);
     scheduled = !requestNanosByRegion.isEmpty();
+    stallMeter.setContinuous(scheduled);
     return List.copyOf(requestNanosByRegion.keySet());
   }
 }

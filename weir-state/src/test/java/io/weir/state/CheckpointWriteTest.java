@@ -1,5 +1,7 @@
 package io.weir.state;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.weir.api.store.ObjectContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
@@ -75,6 +77,37 @@ final class CheckpointWriteTest {
             later.toBytes()));
     first.collectGarbage(2, 1);
     assertThat(readBlobs(2)).containsExactly("other", "shared", "new");
+  }
+
+  @Test
+  void readsTheBlobsOfASmallObjectWithItsIndex() throws IOException {
+    JobStorage storage = openStorage();
+    storage.writeCheckpoint(
+        1, 0, createSnapshots(0, createBlob(storage, "first"), createBlob(storage, "second")));
+    var requestCount = new AtomicInteger();
+    requestListener = requestCount::incrementAndGet;
+    var _ = store.readObject(StoreLayout.getCheckpointObject(JOB_ID, 1, 0));
+    int countPerRequest = requestCount.getAndSet(0);
+
+    assertThat(readBlobs(1)).containsExactly("first", "second");
+    assertThat(requestCount).hasValue(2 * countPerRequest);
+  }
+
+  @Test
+  void refusesOnlyTheDamagedBlobOfASmallObject() throws IOException {
+    JobStorage storage = openStorage();
+    storage.writeCheckpoint(
+        1, 0, createSnapshots(0, createBlob(storage, "first"), createBlob(storage, "second")));
+    String name = StoreLayout.getCheckpointObject(JOB_ID, 1, 0);
+    byte[] content = store.readObject(name).clone();
+    content[new String(content, StandardCharsets.ISO_8859_1).indexOf("second")]++;
+    store.deleteObjects(List.of(name));
+    store.putObject(name, ObjectContent.wrapBytes(content));
+
+    List<Blob> blobs = openStorage().readCheckpoint(1, 0).getFirst().blobs();
+
+    assertThat(blobs.getFirst().readBytes()).asString().isEqualTo("first");
+    assertThatThrownBy(blobs.getLast()::readBytes).hasMessageContaining("is corrupt");
   }
 
   @Test

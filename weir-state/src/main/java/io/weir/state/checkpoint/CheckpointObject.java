@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
@@ -95,6 +96,21 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
       List<BlobLocation> deltas,
       List<String> pendingFiles) {}
 
+  /** {@code blobSection} is empty unless it was read with the index. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Tail(Index index, byte[] blobSection) {
+    /** Returns the bytes at a {@code location} in this object, or null unless they are intact. */
+    byte @Nullable [] findBlob(BlobLocation location) {
+      if (location.offset() - HEADER_BYTES + location.length() > blobSection.length) {
+        return null;
+      }
+      int start = (int) location.offset() - HEADER_BYTES;
+      return Checksums.computeChecksum(blobSection, start, location.length()) == location.checksum()
+          ? Arrays.copyOfRange(blobSection, start, start + location.length())
+          : null;
+    }
+  }
+
   private final long checkpointId;
   private final int objectIndex;
   private final Map<StoredBlob, BlobLocation> newBlobs = new LinkedHashMap<>();
@@ -137,6 +153,11 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
   }
 
   static Index readIndex(ObjectStore store, String name) throws IOException {
+    return readTail(store, name, 0).index();
+  }
+
+  /** Reads the index, and in the same request the blobs if they have at most {@code maxBlobBytes}. */
+  static Tail readTail(ObjectStore store, String name, int maxBlobBytes) throws IOException {
     var bytes = new byte[HEADER_BYTES];
     store.readRange(name, 0, ByteBuffer.wrap(bytes));
     Checksums.verifyChecksum(bytes, 0, HEADER_CHECKSUM, Bytes.getInt(bytes, HEADER_CHECKSUM), name);
@@ -151,9 +172,14 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
               + ", and this release reads "
               + FORMAT_VERSION);
     }
-    byte[] index = readRange(store, name, header.readLong(), header.readInt());
-    Checksums.verifyChecksum(index, 0, index.length, header.readInt(), name);
-    return INDEX_CODEC.fromBytes(index);
+    long indexOffset = header.readLong();
+    int indexLength = header.readInt();
+    int blobBytes = indexOffset - HEADER_BYTES <= maxBlobBytes ? (int) indexOffset - HEADER_BYTES : 0;
+    byte[] range = readRange(store, name, indexOffset - blobBytes, blobBytes + indexLength);
+    Checksums.verifyChecksum(range, blobBytes, indexLength, header.readInt(), name);
+    return new Tail(
+        INDEX_CODEC.readValue(new ByteReader().wrapRange(range, blobBytes, indexLength)),
+        Arrays.copyOf(range, blobBytes));
   }
 
   /** Returns the index of an object in memory. */

@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import java.util.function.Function;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -33,6 +34,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A job's checkpoint objects and keyed stores on one worker. */
 public final class CheckpointStorage implements JobStorage {
   private static final int COMPACTION_THREAD_COUNT = 2;
+
+  /** A restore reads the blobs of such a small object with its index, instead of one by one. */
+  private static final int MAX_PREFETCHED_BYTES = 128 * 1024;
+
+  /** Covers a small region, and bounds the heap of a worker that reads every object's index. */
+  private static final int MAX_PREFETCHED_OBJECT_COUNT = 4;
 
   private final String jobId;
   private final ObjectStore store;
@@ -178,7 +185,20 @@ public final class CheckpointStorage implements JobStorage {
 
   @Override
   public List<TaskSnapshot> readCheckpoint(long checkpointId, int objectIndex) throws IOException {
-    return readTasks(checkpointId, objectIndex).stream()
+    CheckpointObject.Tail tail =
+        CheckpointObject.readTail(
+            taskStore,
+            StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex),
+            objectIndex < MAX_PREFETCHED_OBJECT_COUNT ? MAX_PREFETCHED_BYTES : 0);
+    Function<BlobLocation, Blob> opener =
+        location ->
+            new StoredBlob(
+                this,
+                location,
+                location.checkpointId() == checkpointId && location.objectIndex() == objectIndex
+                    ? tail.findBlob(location)
+                    : null);
+    return tail.index().tasks().stream()
         .map(
             task -> {
               CheckpointObject.KeyedEntry keyed = task.keyedState();
@@ -186,13 +206,13 @@ public final class CheckpointStorage implements JobStorage {
                   task.vertexIndex(),
                   task.taskIndex(),
                   task.metadata(),
-                  openBlobs(task.blobs()),
+                  task.blobs().stream().map(opener).toList(),
                   keyed == null
                       ? null
                       : new KeyedSnapshot(
                           keyed.range(),
-                          new StoredBlob(this, keyed.manifest()),
-                          openBlobs(keyed.deltas()),
+                          opener.apply(keyed.manifest()),
+                          keyed.deltas().stream().map(opener).toList(),
                           keyed.pendingFiles()));
             })
         .toList();
@@ -280,16 +300,5 @@ public final class CheckpointStorage implements JobStorage {
     } catch (NoSuchFileException _) {
       // The checkpoint was collected before its pin was written.
     }
-  }
-
-  private List<CheckpointObject.TaskEntry> readTasks(long checkpointId, int objectIndex)
-      throws IOException {
-    return CheckpointObject.readIndex(
-            taskStore, StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex))
-        .tasks();
-  }
-
-  private List<Blob> openBlobs(List<BlobLocation> locations) {
-    return locations.stream().<Blob>map(location -> new StoredBlob(this, location)).toList();
   }
 }

@@ -33,7 +33,9 @@ final class StoredBlob implements Blob {
     this.bytes = bytes;
   }
 
-  StoredBlob(CheckpointStorage storage, BlobLocation location) {
+  /** {@code bytes} are those at {@code location}, or null to read them on demand. */
+  StoredBlob(CheckpointStorage storage, BlobLocation location, byte @Nullable [] bytes) {
+    this.bytes = bytes;
     this.storage = storage;
     this.length = location.length();
     this.retention = Retention.UNTIL_STORED;

@@ -1,5 +1,6 @@
 package io.weir.simulation;
 
+import io.weir.protocol.net.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.job.JobView;
@@ -264,6 +265,27 @@ final class CheckpointLogSimulationTest {
     cluster.nodes.get(rootId).reachesCheckpointLogs = false;
 
     finishJob();
+  }
+
+  @SeededTest(seedCount = 3)
+  void electsALeaderWithoutTheLogAfterARollbackOfAnotherRegion(long seed) {
+    startJob(seed);
+    List<NodeAddress> members = getRegion().placement().workers();
+    cluster.getLastRecord().deployment().placement().workers().stream()
+        .filter(worker -> !members.contains(worker))
+        .forEach(worker -> cluster.restartNode(worker.id(), 100));
+    assertThat(queue.runUntil(5000, () -> cluster.getLastRecord().deployment().attempt() > 1))
+        .isTrue();
+    queue.runUntil(500, () -> false);
+    long version = cluster.listRecords().get(1).version();
+    assertThat(version).isLessThan(cluster.getLastRecord().version());
+
+    cluster.raft.electLeader();
+
+    assertThat(queue.runUntil(5000, () -> cluster.listRecords().get(1).version() > version))
+        .isTrue();
+    queue.runUntil(300, () -> false);
+    assertThat(cluster.checkpointLogs.readCount).isZero();
   }
 
   @Test

@@ -34,6 +34,7 @@ final class SimulatedCheckpointLogs {
   private long errorsUntilMillis;
   private int errorOdds = 1;
   int appendCount;
+  int readCount;
 
   SimulatedCheckpointLogs(EventQueue queue, CommitHistory commits) {
     this.queue = queue;
@@ -143,6 +144,7 @@ final class SimulatedCheckpointLogs {
     @Override
     public void readObjects(Range range, BiConsumer<String, byte[]> visitor) throws IOException {
       injectError();
+      readCount += range.endOffset() - range.startOffset() > 1 ? 1 : 0;
       getTopic()
           .records
           .subList((int) range.startOffset(), (int) range.endOffset())

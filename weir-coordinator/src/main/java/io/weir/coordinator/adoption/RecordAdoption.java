@@ -84,7 +84,7 @@ public final class RecordAdoption {
         });
   }
 
-  private CompletableFuture<Long> findDurableCheckpoint(RegionRecord record, boolean atTransfer) {
+  private CompletableFuture<Long> findDurableCheckpoint(RegionRecord record, boolean requiresLog) {
     if (record.state() != RegionRecord.State.RUNNING) {
       return CompletableFuture.completedFuture(0L);
     }
@@ -94,7 +94,6 @@ public final class RecordAdoption {
         period
             .callStore(() -> listDurableCheckpoint(record, committedId))
             .thenCombine(reported.adoptRegion(record.deployment(), committedId), (id, _) -> id);
-    boolean lostEntries = known == null || known.record().version() < record.version() - 1;
     // Only an attempt's first commit waits for its entry.
     boolean lacksFirstCommit =
         CheckpointIds.getAttempt(committedId) < record.deployment().attempt();
@@ -102,7 +101,7 @@ public final class RecordAdoption {
     return storedId.thenCompose(
         id ->
             CheckpointLogs.isUsed(record.deployment())
-                    && (atTransfer || lostEntries || (lacksFirstCommit && id > committedId + 1))
+                    && (requiresLog || known == null || (lacksFirstCommit && id > committedId + 1))
                 ? findLoggedCheckpoint(record.deployment(), Math.max(0, id))
                     // The next transition reports an unreadable log.
                     .exceptionally(_ -> id > 0 ? id : UNKNOWN_ID)
@@ -163,9 +162,11 @@ public final class RecordAdoption {
                         : record)
             .toList();
     boolean atTransfer = isAtTransferInLog(stored);
+    // A transition raises only its own region's version.
+    boolean lostEntries = logged.isEmpty() || RegionRecord.findMaxVersion(logged) < version - 1;
     CompletableFuture<Optional<String>> saved = saveRegions(regions);
     List<CompletableFuture<Long>> durableIds =
-        regions.stream().map(record -> findDurableCheckpoint(record, atTransfer)).toList();
+        regions.stream().map(record -> findDurableCheckpoint(record, atTransfer || lostEntries)).toList();
     // No region commits before all have a checkpoint, so the log cannot have lost such a commit.
     CompletableFuture<Boolean> uncommitted =
         saved.thenCombine(

@@ -1,5 +1,6 @@
 package io.weir.cli.node;
 
+import io.weir.coordinator.leader.ReplicaWarmUp;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
@@ -71,9 +72,11 @@ public final class CoordinatorCommand {
     var log =
         RatisLog.openLog(
             scheduler, verifiedNetwork, options.getCoordinators(), logDirectory, store, state);
+    var jobStore = new JobStore(store);
+    new ReplicaWarmUp(scheduler, state, jobStore).scheduleRound();
     var coordinator =
         new Coordinator(
-            new Coordinator.Services(scheduler, verifiedNetwork, log, state, new JobStore(store)));
+            new Coordinator.Services(scheduler, verifiedNetwork, log, state, jobStore));
     network.startNetwork();
     new ApiServer(
             new LeaderControl(coordinator, log::listReplicas, store, options.store),

@@ -235,6 +235,27 @@ public final class JobStore {
         == lastId - firstId + 1;
   }
 
+  /**
+   * Reads and encodes what a recovery of {@code record} would, and discards it. Returns false if its
+   * checkpoint log has no record yet.
+   */
+  public boolean rehearseRecovery(RegionRecord record) throws IOException {
+    Deployment deployment = record.deployment();
+    var _ = RecordStore.encodeRegions(List.of(record));
+    var _ = findBase(deployment, 0, Long.MAX_VALUE, _ -> {});
+    if (!CheckpointLogs.isUsed(deployment)) {
+      return true;
+    }
+    LogReadPermit permit = createLogReadPermit();
+    try (CheckpointLog log = openLog(deployment.job())) {
+      Map<String, byte[]> objects = LogTail.readNewest(store, log, deployment, Long.MAX_VALUE, permit);
+      checkReferences(deployment, objects);
+      return !objects.isEmpty();
+    } finally {
+      permit.releasePermit();
+    }
+  }
+
   public ObjectStore getObjectStore() {
     return store;
   }

@@ -151,7 +151,7 @@ final class RecordStore {
         : StoredFormat.decodeValue(StoredJob.class, bytes).regions();
   }
 
-  private static byte[] encodeRegions(List<RegionRecord> regions) {
+  static byte[] encodeRegions(List<RegionRecord> regions) {
     return StoredFormat.encodeValue(StoredJob.class, new StoredJob(regions));
   }
 

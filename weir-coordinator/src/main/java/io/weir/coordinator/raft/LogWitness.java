@@ -1,5 +1,9 @@
 package io.weir.coordinator.raft;
 
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.StoreLayout;
@@ -7,7 +11,7 @@ import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.HashSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -24,6 +28,10 @@ public final class LogWitness {
   /** The stored form. Its name sorts by its components. */
   record Position(long currentTerm, long appliedTerm, long appliedIndex) {}
 
+  /** Ratis starts new threads for each round of an election, which must not wait for an outage. */
+  private static final long LOCK_TIMEOUT_MILLIS = 1000;
+
+  private final ReentrantLock lock = new ReentrantLock();
   private final ObjectStore store;
   private final String prefix;
   private volatile long currentTerm;
@@ -53,31 +61,46 @@ public final class LogWitness {
   }
 
   /** Gives up the entries after {@code lastEntry}, which no replica has any more. */
-  synchronized void lowerPosition(TermIndex lastEntry) {
-    applied = isCovered(lastEntry) ? applied : lastEntry;
+  void lowerPosition(TermIndex lastEntry) throws IOException {
+    runLocked(() -> applied = isCovered(lastEntry) ? applied : lastEntry);
   }
 
   void recordTerm(long term) throws IOException {
     if (term > currentTerm) {
-      synchronized (this) {
-        writePosition(Math.max(term, currentTerm), applied);
-      }
+      runLocked(
+          () -> {
+            if (term > currentTerm) {
+              writePosition(term, applied);
+            }
+          });
     }
   }
 
   /** Also deletes the earlier records, without the lock that an election needs. */
   void recordPosition(TermIndex entry) throws IOException {
-    Set<String> earlier;
-    synchronized (this) {
-      if (entry.compareTo(applied) <= 0) {
-        return;
-      }
-      writePosition(Math.max(currentTerm, entry.getTerm()), entry);
-      earlier = Set.copyOf(objectNames.subList(0, objectNames.size() - 1));
+    var earlier = new HashSet<String>();
+    runLocked(
+        () -> {
+          if (entry.compareTo(applied) > 0) {
+            writePosition(Math.max(currentTerm, entry.getTerm()), entry);
+            earlier.addAll(objectNames.subList(0, objectNames.size() - 1));
+          }
+        });
+    if (!earlier.isEmpty()) {
+      store.deleteObjects(earlier);
+      runLocked(() -> objectNames.removeAll(earlier));
     }
-    store.deleteObjects(earlier);
-    synchronized (this) {
-      objectNames.removeAll(earlier);
+  }
+
+  private void runLocked(CheckedRunnable<IOException> action) throws IOException {
+    if (!Uninterruptibles.tryLockUninterruptibly(lock, LOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+      throw new IOException(
+          "an earlier write under prefix=%s exceeds timeoutMillis=%d".formatted(prefix, LOCK_TIMEOUT_MILLIS));
+    }
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
     }
   }
 

@@ -79,6 +79,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final LogStateMachine stateMachine;
   private final RaftServer server;
   private final DivisionInfo info;
+  private final LeaderTerm leaderTerm;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callCount = new AtomicLong();
   private final AtomicBoolean replacingLeader = new AtomicBoolean();
@@ -180,6 +181,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       throw createOpenException(directory, "it lacks the entries before index=" + startIndex);
     }
     info = server.getDivision(GROUP_ID).getInfo();
+    leaderTerm = new LeaderTerm(this::getReadyTerm, witness::getCurrentTerm, rpc::confirmTerm);
   }
 
   private void startMonitoring(Network network) {
@@ -211,7 +213,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   @Override
   public long getLeaderTerm() {
-    return info.isLeaderReady() ? info.getCurrentTerm() : 0;
+    return leaderTerm.getTerm();
   }
 
   @Override
@@ -231,8 +233,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             });
   }
 
+  /** After Ratis has stepped down, the result fails only with the {@link LeaderTerm}. */
   @Override
   public CompletableFuture<?> appendEntry(LogEntry entry) {
+    CompletableFuture<Object> termEnd = leaderTerm.getEnd();
+    return submitEntry(entry)
+        .exceptionallyCompose(
+            failure -> info.isLeader() ? CompletableFuture.failedFuture(failure) : termEnd);
+  }
+
+  private CompletableFuture<Object> submitEntry(LogEntry entry) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -277,7 +287,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
    * Ratis never lowers a follower's match index within a term, so a follower with an old disk can
    * only catch up in a new one.
    */
-  private void stepDown() {
+  void stepDown() {
     LOGGER.warn("a follower has lost log entries: starting a new term, in which it catches up");
     startTransfer(null);
   }
@@ -300,6 +310,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
+  private long getReadyTerm() {
+    long term = info.getCurrentTerm();
+    return info.isLeaderReady() && info.getCurrentTerm() == term ? term : 0;
+  }
+
   private boolean isFollowerOf(String id) {
     return info.isFollower() && RaftPeerId.valueOf(id).equals(info.getLeaderId());
   }
@@ -308,6 +323,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (closed) {
       return;
     }
+    leaderTerm.checkMajority();
     LeaderMonitor monitor = calls.getLeaderMonitor();
     String leaderId = Objects.toString(info.getLeaderId(), LeaderMonitor.NO_SUSPECT);
     boolean silent = info.isFollower() && monitor.isSilent(leaderId);

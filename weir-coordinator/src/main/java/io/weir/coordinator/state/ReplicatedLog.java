@@ -9,7 +9,10 @@ public interface ReplicatedLog {
   /** The stored size of a job's record that always fits into an entry. */
   int MAX_RECORD_BYTES = 12 << 20;
 
-  /** Returns the term in which this replica leads and has applied all earlier entries, or 0. */
+  /**
+   * Returns the term in which this replica leads and has applied all earlier entries, or 0. Its
+   * appends can wait until that term ends.
+   */
   long getLeaderTerm();
 
   /**

@@ -324,6 +324,41 @@ class RatisLogTest {
     waitUntil(() -> findLeader().filter(id -> !id.equals(leaderId)).isPresent());
   }
 
+  /** Ratis steps down after a pause of its process. */
+  @Test
+  void confirmsCommitsAfterAStepDownUntilTheStoreAllowsAnElection() throws Exception {
+    String leaderId = waitForLeader();
+    RatisLog log = replicas.get(leaderId).log();
+    long term = log.getLeaderTerm();
+    storeDown = true;
+    log.stepDown();
+    Thread.sleep(4000);
+
+    CompletableFuture<?> append = log.appendEntry(new LogEntry.Fence("absent", 1));
+    assertThat(confirmCommit(leaderId, term, 2)).isTrue();
+    assertThat(append).isNotDone();
+
+    storeDown = false;
+    waitUntil(() -> replicas.values().stream().anyMatch(each -> each.log().getLeaderTerm() > term));
+    assertThat(confirmCommit(leaderId, term, 3)).isFalse();
+    waitUntil(append::isCompletedExceptionally);
+  }
+
+  @Test
+  void endsATermAfterAStepDownOnceTheMajorityIsLost() throws Exception {
+    String leaderId = waitForLeader();
+    RatisLog log = replicas.get(leaderId).log();
+    storeDown = true;
+    log.stepDown();
+
+    MemoryNetwork isolated = networks.remove(leaderId);
+    waitUntil(() -> log.getLeaderTerm() == 0);
+
+    networks.put(leaderId, isolated);
+    Thread.sleep(500);
+    assertThat(log.getLeaderTerm()).isZero();
+  }
+
   private void checkStoreAccess() throws IOException {
     if (storeDown) {
       throw new IOException("injected outage of the store");

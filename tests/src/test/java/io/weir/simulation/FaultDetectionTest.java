@@ -371,6 +371,20 @@ final class FaultDetectionTest {
   }
 
   @Test
+  void namesTheStoreAsTheCauseOfAStallOnlyWhileNoWorkerReachesIt() {
+    var cluster = new ScriptedCluster(3);
+    cluster.submitJob("job");
+    cluster.workers.forEach(worker -> worker.reachesStore = false);
+
+    cluster.advanceClock(8000);
+    assertThat(cluster.getJob("job").stallCause()).startsWith("no worker can write to the store");
+
+    cluster.workers.forEach(worker -> worker.reachesStore = true);
+    cluster.advanceClock(2500);
+    assertThat(cluster.getJob("job").stallCause()).startsWith("no checkpoint has committed");
+  }
+
+  @Test
   void queuesFewLargeHeartbeatsForASilentCoordinator() {
     var cluster = new ScriptedCluster(1);
     cluster.callLeader(

@@ -126,6 +126,9 @@ public final class WorkerTable {
   private final Map<NodeAddress, Long> firstRefusalMillis = new HashMap<>();
   private final long startMillis;
 
+  /** The consecutive rounds of the {@link StoreProber} in which no worker has reached the store. */
+  int unansweredRoundCount;
+
   public WorkerTable(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.startMillis = getMillis();
@@ -389,7 +392,13 @@ public final class WorkerTable {
     return reports;
   }
 
+  /** Returns true if no worker has written its last two probes. Only a stall causes probes. */
+  public boolean isStoreDown() {
+    return unansweredRoundCount >= 2;
+  }
+
   void clearMissedProbes() {
+    unansweredRoundCount = 0;
     workers.values().forEach(worker -> worker.missedProbeCount = 0);
     workers.values().forEach(worker -> worker.unwritableBytes = 0);
   }

@@ -80,6 +80,10 @@ final class Attempt {
     return !workers.listAvailable().isEmpty();
   }
 
+  boolean isStoreDown() {
+    return workers.isStoreDown();
+  }
+
   /** Returns true if the attempt has nothing to commit. */
   boolean isUpToDate() {
     return root.hasFinished() || workers.isRootUpToDate(deployment);

@@ -21,6 +21,7 @@ record StallDiagnosis(
   private static final int REPEATED_LOSS_COUNT = 3;
   private static final long REPEATED_LOSS_MILLIS = 60_000;
   private static final String NO_WORKER_CAUSE = "no worker is available";
+  private static final String STORE_CAUSE = "no worker can write to the store";
 
   /** Returns true if the region should commit, and has not for several seconds. */
   static boolean isStalled(RegionRecord record, CommitProgress progress) {
@@ -45,7 +46,8 @@ record StallDiagnosis(
         .or(job::unequalEnd)
         .or(() -> Optional.ofNullable(attempt.getLossDetector().findStallCause()))
         .or(() -> Optional.ofNullable(reports.findStall()))
-        .or(() -> stalled ? Optional.of(describeMissingCommit()) : findDelay(reports, epochMillis));
+        .or(() -> stalled ? Optional.of(describeMissingCommit()) : findDelay(reports, epochMillis))
+        .map(cause -> stalled && attempt.isStoreDown() ? STORE_CAUSE + ": " + cause : cause);
   }
 
   private Optional<String> describeFailure() {

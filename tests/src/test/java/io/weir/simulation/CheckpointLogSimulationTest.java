@@ -1,6 +1,5 @@
 package io.weir.simulation;
 
-import io.weir.protocol.net.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.job.JobView;
@@ -13,6 +12,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.protocol.net.NodeAddress;
 import io.weir.simulation.SimulatedCheckpointLogs.Loss;
 import io.weir.state.checkpoint.CheckpointReferences;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.weir.simulation;
 
-import java.util.concurrent.TimeUnit;
 import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Coordinator;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Three real coordinators with {@link ScriptedWorker}s, for tests with several jobs. */
@@ -120,8 +120,7 @@ final class ScriptedCluster {
   void starveNode(String id, int durationMillis) {
     nodes.get(id).pausesBriefly = true;
     for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
-      nodes.get(id).pausedUntilNanos =
-          queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(90);
+      nodes.get(id).pausedUntilNanos = queue.getNanos() + TimeUnit.MILLISECONDS.toNanos(90);
       advanceClock(100);
     }
     nodes.get(id).pausesBriefly = false;

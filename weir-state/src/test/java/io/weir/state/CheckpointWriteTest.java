@@ -1,12 +1,12 @@
 package io.weir.state;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.weir.api.store.ObjectContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.weir.api.io.ByteReader;
+import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.StoreLayout;

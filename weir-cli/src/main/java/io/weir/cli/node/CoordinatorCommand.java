@@ -1,6 +1,5 @@
 package io.weir.cli.node;
 
-import io.weir.coordinator.leader.ReplicaWarmUp;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
@@ -9,6 +8,7 @@ import io.weir.cli.process.LogRotation;
 import io.weir.cli.process.MemoryPlan;
 import io.weir.cli.process.ProcessUmask;
 import io.weir.coordinator.leader.Coordinator;
+import io.weir.coordinator.leader.ReplicaWarmUp;
 import io.weir.coordinator.membership.Membership;
 import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.raft.RatisLog;
@@ -75,8 +75,7 @@ public final class CoordinatorCommand {
     var jobStore = new JobStore(store);
     new ReplicaWarmUp(scheduler, state, jobStore).scheduleRound();
     var coordinator =
-        new Coordinator(
-            new Coordinator.Services(scheduler, verifiedNetwork, log, state, jobStore));
+        new Coordinator(new Coordinator.Services(scheduler, verifiedNetwork, log, state, jobStore));
     network.startNetwork();
     new ApiServer(
             new LeaderControl(coordinator, log::listReplicas, store, options.store),

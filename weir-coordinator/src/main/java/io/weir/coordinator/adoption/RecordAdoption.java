@@ -166,7 +166,9 @@ public final class RecordAdoption {
     boolean lostEntries = logged.isEmpty() || RegionRecord.findMaxVersion(logged) < version - 1;
     CompletableFuture<Optional<String>> saved = saveRegions(regions);
     List<CompletableFuture<Long>> durableIds =
-        regions.stream().map(record -> findDurableCheckpoint(record, atTransfer || lostEntries)).toList();
+        regions.stream()
+            .map(record -> findDurableCheckpoint(record, atTransfer || lostEntries))
+            .toList();
     // No region commits before all have a checkpoint, so the log cannot have lost such a commit.
     CompletableFuture<Boolean> uncommitted =
         saved.thenCombine(

@@ -1,9 +1,9 @@
 package io.weir.coordinator.health;
 
-import java.util.Collections;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.KeepaliveHistory;
 import io.weir.protocol.net.NodeAddress;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

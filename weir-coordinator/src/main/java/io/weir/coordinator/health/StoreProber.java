@@ -61,7 +61,8 @@ public final class StoreProber {
           .filter(workers::isReachable)
           .forEach(worker -> worker.missedProbeCount++);
     }
-    boolean unanswered = repliedWorkers.isEmpty() && probedWorkers.stream().anyMatch(workers::isReachable);
+    boolean unanswered =
+        repliedWorkers.isEmpty() && probedWorkers.stream().anyMatch(workers::isReachable);
     workers.unansweredRoundCount = unanswered ? workers.unansweredRoundCount + 1 : 0;
     repliedWorkers.clear();
     boolean jobStalled = stallCheck.getAsBoolean();

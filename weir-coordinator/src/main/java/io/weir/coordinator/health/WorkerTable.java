@@ -155,7 +155,7 @@ public final class WorkerTable {
     latestById.put(sender.id(), worker);
     worker.heartbeat = heartbeat;
     worker.load.recordHeartbeat(heartbeat, getMillis());
-    if (worker.starvationEndMillis >= getMillis() && isStarved(sender)) {
+    if (isStarved(sender) && hasAvoidedStarvation(sender.hostLabel())) {
       extendStarvation(worker);
     }
     worker.reports = heartbeat.reports().isEmpty() ? worker.reports : heartbeat.reports();
@@ -333,6 +333,15 @@ public final class WorkerTable {
                 (worker.heartbeat.stallScore() > 0 || isStarved(worker.address))
                     && starvedHosts.contains(worker.address.hostLabel()))
         .forEach(this::extendStarvation);
+  }
+
+  /** A verdict from keepalives precedes the heartbeats of the host's other workers. */
+  private boolean hasAvoidedStarvation(String hostLabel) {
+    long nowMillis = getMillis();
+    return workers.values().stream()
+        .filter(worker -> worker.starvationEndMillis >= nowMillis)
+        .anyMatch(
+            worker -> worker.address.hostLabel().equals(hostLabel) && isStarved(worker.address));
   }
 
   private void extendStarvation(Worker worker) {

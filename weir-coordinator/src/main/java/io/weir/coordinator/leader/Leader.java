@@ -1,7 +1,5 @@
 package io.weir.coordinator.leader;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.adoption.RecordAdoption;
@@ -52,6 +50,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The jobs and the operations on them during one leadership period. All calls run in the

@@ -3,8 +3,8 @@ package io.weir.coordinator.leader;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
-import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.job.CheckpointLogs;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -56,7 +56,8 @@ public final class ReplicaWarmUp {
       return store.rehearseRecovery(record);
     } catch (IOException | RuntimeException exception) {
       // The message may contain secret parameters.
-      LOGGER.debug("the warm-up with job={} failed: {}", record.getRegionId(), exception.getClass());
+      LOGGER.debug(
+          "the warm-up with job={} failed: {}", record.getRegionId(), exception.getClass());
       return false;
     }
   }

@@ -1,20 +1,20 @@
 package io.weir.coordinator.raft;
 
-import org.apache.ratis.util.function.CheckedRunnable;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /**
  * Keeps in the store what a replica must not forget with its disk: its term, written before it
@@ -93,9 +93,11 @@ public final class LogWitness {
   }
 
   private void runLocked(CheckedRunnable<IOException> action) throws IOException {
-    if (!Uninterruptibles.tryLockUninterruptibly(lock, LOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
+    if (!Uninterruptibles.tryLockUninterruptibly(
+        lock, LOCK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
       throw new IOException(
-          "an earlier write under prefix=%s exceeds timeoutMillis=%d".formatted(prefix, LOCK_TIMEOUT_MILLIS));
+          "an earlier write under prefix=%s exceeds timeoutMillis=%d"
+              .formatted(prefix, LOCK_TIMEOUT_MILLIS));
     }
     try {
       action.run();

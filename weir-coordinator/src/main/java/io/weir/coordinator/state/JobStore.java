@@ -236,8 +236,8 @@ public final class JobStore {
   }
 
   /**
-   * Reads and encodes what a recovery of {@code record} would, and discards it. Returns false if its
-   * checkpoint log has no record yet.
+   * Reads and encodes what a recovery of {@code record} would, and discards it. Returns false if
+   * its checkpoint log has no record yet.
    */
   public boolean rehearseRecovery(RegionRecord record) throws IOException {
     Deployment deployment = record.deployment();
@@ -248,7 +248,8 @@ public final class JobStore {
     }
     LogReadPermit permit = createLogReadPermit();
     try (CheckpointLog log = openLog(deployment.job())) {
-      Map<String, byte[]> objects = LogTail.readNewest(store, log, deployment, Long.MAX_VALUE, permit);
+      Map<String, byte[]> objects =
+          LogTail.readNewest(store, log, deployment, Long.MAX_VALUE, permit);
       checkReferences(deployment, objects);
       return !objects.isEmpty();
     } finally {

@@ -1,9 +1,9 @@
 package io.weir.runtime.session;
 
-import io.weir.protocol.control.StallMeter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.KeepaliveHistory;
+import io.weir.protocol.control.StallMeter;
 import io.weir.protocol.job.JobHost;
 import java.util.HashSet;
 import java.util.List;
@@ -53,7 +53,8 @@ final class KeepaliveSender {
 
   private void sendKeepalive() {
     List<String> regionIds = advanceRequests();
-    messageSender.accept(new ControlMessage.Keepalive(regionIds, stallMeter.getRepeatedScore()).encodeMessage());
+    messageSender.accept(
+        new ControlMessage.Keepalive(regionIds, stallMeter.getRepeatedScore()).encodeMessage());
     if (!regionIds.isEmpty()) {
       scheduler.scheduleAction(INTERVAL_NANOS, this::sendKeepalive);
     }

@@ -1,6 +1,5 @@
 package io.weir.state.checkpoint;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
@@ -22,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,7 +156,9 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
     return readTail(store, name, 0).index();
   }
 
-  /** Reads the index, and in the same request the blobs if they have at most {@code maxBlobBytes}. */
+  /**
+   * Reads the index, and in the same request the blobs if they have at most {@code maxBlobBytes}.
+   */
   static Tail readTail(ObjectStore store, String name, int maxBlobBytes) throws IOException {
     var bytes = new byte[HEADER_BYTES];
     store.readRange(name, 0, ByteBuffer.wrap(bytes));
@@ -174,7 +176,8 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
     }
     long indexOffset = header.readLong();
     int indexLength = header.readInt();
-    int blobBytes = indexOffset - HEADER_BYTES <= maxBlobBytes ? (int) indexOffset - HEADER_BYTES : 0;
+    int blobBytes =
+        indexOffset - HEADER_BYTES <= maxBlobBytes ? (int) indexOffset - HEADER_BYTES : 0;
     byte[] range = readRange(store, name, indexOffset - blobBytes, blobBytes + indexLength);
     Checksums.verifyChecksum(range, blobBytes, indexLength, header.readInt(), name);
     return new Tail(

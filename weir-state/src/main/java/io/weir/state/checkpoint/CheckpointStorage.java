@@ -1,6 +1,5 @@
 package io.weir.state.checkpoint;
 
-import java.util.function.Function;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** A job's checkpoint objects and keyed stores on one worker. */
 public final class CheckpointStorage implements JobStorage {

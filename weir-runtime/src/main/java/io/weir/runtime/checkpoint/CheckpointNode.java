@@ -22,12 +22,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One worker's part of the checkpoint protocol: it relays messages in the tree and writes its
  * tasks' snapshots.
  */
 public final class CheckpointNode {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointNode.class);
   private static final Codec<TreeMessage> CODEC = Codecs.forType(TreeMessage.class);
 
   /** The worker's tasks. */
@@ -183,15 +187,20 @@ public final class CheckpointNode {
     writer.writeSnapshots(
         checkpointId,
         complete,
-        sizeBytes ->
-            countDurable(
-                new TreeMessage.Durable(
-                    checkpointId,
-                    CheckpointSummary.describeWrite(
-                        sizeBytes, snapshotNanos, context.scheduler().getNanoTime() - startNanos),
-                    false,
-                    List.of(),
-                    writer.getLogProgress())));
+        sizeBytes -> {
+          long writeNanos = context.scheduler().getNanoTime() - startNanos;
+          if (!context.deployment().job().region().isDeclared()) {
+            // A declared region checkpoints too often for a line per worker.
+            LOGGER.debug("wrote checkpointId={} byteCount={} durationMicros={}", checkpointId, sizeBytes, TimeUnit.NANOSECONDS.toMicros(writeNanos));
+          }
+          countDurable(
+              new TreeMessage.Durable(
+                  checkpointId,
+                  CheckpointSummary.describeWrite(sizeBytes, snapshotNanos, writeNanos),
+                  false,
+                  List.of(),
+                  writer.getLogProgress()));
+        });
   }
 
   /** Counts this worker's write or one child's subtree. */

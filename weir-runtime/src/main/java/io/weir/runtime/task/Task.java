@@ -37,6 +37,7 @@ public final class Task {
   private final OperatorChain chain;
   private final TaskCheckpointer checkpointer;
   private final TaskPacer pacer;
+  private final FiringTimer firingTimer;
   private final List<EdgeLog> edgeLogs;
   private Operator inputOperator;
   private final long startNanos;
@@ -59,6 +60,7 @@ public final class Task {
     gate = new InputGate(setup);
     chain = new OperatorChain(setup, gate);
     pacer = new TaskPacer(setup, chain);
+    firingTimer = new FiringTimer(setup.context(), () -> chain.outputEdges.values().stream().mapToLong(OutputEdge::getRecordCount).sum());
     edgeLogs = setup.listEdgeLogs();
     checkpointer = new TaskCheckpointer(setup, gate, chain, pacer);
     startNanos = scheduler.getNanoTime();
@@ -146,8 +148,13 @@ public final class Task {
       chain.outputEdges.values().forEach(OutputEdge::flushVersions);
     }
     long backgroundStartNanos = scheduler.getNanoTime();
-    worked |= runBackgroundStep();
+    FiringTimer.Outcome outcome = runBackgroundStep();
+    worked |=
+        outcome == FiringTimer.Outcome.FIRED
+            || (outcome == FiringTimer.Outcome.BUDGET_EXHAUSTED
+                && chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords));
     finishSlice(sliceStartNanos, backgroundStartNanos);
+    firingTimer.recordSlice(outcome, sliceStartNanos, backgroundStartNanos, sliceEndNanos);
     pacer.finishSlice(hasWorked ? sliceEndNanos - sliceStartNanos : 0, sliceEndNanos);
     hasWorked = false;
     return worked;
@@ -250,22 +257,25 @@ public final class Task {
   }
 
   /** Takes one step for each slice, after which every other ready task gets a whole slice. */
-  private boolean runBackgroundStep() {
-    if (!inputOperator.hasOnlyBackgroundWork() || signals.isBlocked() || signals.isDraining()) {
-      return false;
+  private FiringTimer.Outcome runBackgroundStep() {
+    if (signals.isBlocked()) {
+      return FiringTimer.Outcome.OUTPUT_BLOCKED;
     }
-    if (pacer.isThrottled()) {
-      return false;
+    if (!inputOperator.hasOnlyBackgroundWork() || signals.isDraining() || pacer.isThrottled()) {
+      return FiringTimer.Outcome.PAUSED;
     }
     if (pacer.isBudgetExhausted()) {
-      return chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords);
+      return FiringTimer.Outcome.BUDGET_EXHAUSTED;
     }
-    boolean worked = !isOverBudget() && !isReadingAhead() && inputOperator.runPendingWork();
-    if (worked) {
-      recordWork();
-      pacer.finishFiringStep();
+    if (isOverBudget() || isReadingAhead()) {
+      return FiringTimer.Outcome.STATE_BLOCKED;
     }
-    return worked;
+    if (!inputOperator.runPendingWork()) {
+      return FiringTimer.Outcome.NO_CLOSED_WINDOW;
+    }
+    recordWork();
+    pacer.finishFiringStep();
+    return FiringTimer.Outcome.FIRED;
   }
 
   private boolean runStep() {

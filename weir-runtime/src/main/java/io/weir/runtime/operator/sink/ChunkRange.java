@@ -21,6 +21,14 @@ record ChunkRange(long lastSequence, List<ChunkPack> packs) {
     return chunks;
   }
 
+  long countBytes() {
+    long byteCount = 0;
+    for (ChunkPack pack : packs) {
+      byteCount += pack.blob().getLength();
+    }
+    return byteCount;
+  }
+
   void releaseBlobs() {
     packs.forEach(pack -> pack.blob().releaseBlob());
   }

@@ -297,7 +297,7 @@ final class ShardPublisher {
       while (!closed && result == PublicationResult.CLAIM_REQUIRED) {
         result = writeChunks(chunks);
         switch (result) {
-          case PUBLISHED -> completePublication(startNanos);
+          case PUBLISHED -> completePublication(chunks, startNanos);
           case CLAIM_REQUIRED -> closeWriter();
           case SHARDS_UNCLAIMED -> {
             scheduleRetry(failureCount < SILENT_BARRIER_RETRY_COUNT ? "" : BARRIER_CAUSE, chunks);
@@ -317,10 +317,12 @@ final class ShardPublisher {
     chunks.releaseBlobs();
   }
 
-  private void completePublication(long startNanos) {
+  private void completePublication(ChunkRange chunks, long startNanos) {
     LOGGER.debug(
-        "sink={} publishMicros={}",
+        "sink={} shard={} byteCount={} publishMicros={}",
         context.vertex().id(),
+        context.getTaskIndex(),
+        chunks.countBytes(),
         TimeUnit.NANOSECONDS.toMicros(context.scheduler().getNanoTime() - startNanos));
     failureCount = 0;
     scheduleConfirmation(publishedSequence);

@@ -20,11 +20,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One worker's part of the checkpoint protocol: it relays messages in the tree and writes its
@@ -191,7 +191,11 @@ public final class CheckpointNode {
           long writeNanos = context.scheduler().getNanoTime() - startNanos;
           if (!context.deployment().job().region().isDeclared()) {
             // A declared region checkpoints too often for a line per worker.
-            LOGGER.debug("wrote checkpointId={} byteCount={} durationMicros={}", checkpointId, sizeBytes, TimeUnit.NANOSECONDS.toMicros(writeNanos));
+            LOGGER.debug(
+                "wrote checkpointId={} byteCount={} durationMicros={}",
+                checkpointId,
+                sizeBytes,
+                TimeUnit.NANOSECONDS.toMicros(writeNanos));
           }
           countDurable(
               new TreeMessage.Durable(

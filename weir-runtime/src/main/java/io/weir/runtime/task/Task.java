@@ -60,7 +60,10 @@ public final class Task {
     gate = new InputGate(setup);
     chain = new OperatorChain(setup, gate);
     pacer = new TaskPacer(setup, chain);
-    firingTimer = new FiringTimer(setup.context(), () -> chain.outputEdges.values().stream().mapToLong(OutputEdge::getRecordCount).sum());
+    firingTimer =
+        new FiringTimer(
+            setup.context(),
+            () -> chain.outputEdges.values().stream().mapToLong(OutputEdge::getRecordCount).sum());
     edgeLogs = setup.listEdgeLogs();
     checkpointer = new TaskCheckpointer(setup, gate, chain, pacer);
     startNanos = scheduler.getNanoTime();

@@ -29,6 +29,11 @@
       <version>1.10.0</version>
     </dependency>
     <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
+      <version>1.10.0</version>
+    </dependency>
+    <dependency>
       <groupId>io.weir</groupId>
       <artifactId>weir-store</artifactId>
     </dependency>

@@ -130,18 +130,26 @@ public final class ApiClient {
   public Optional<LeaderStatus> findLeader() {
     return findLeaderUrl()
         .flatMap(
-            url -> {
-              try {
-                JsonNode workers =
-                    parseResponse(sendRequest(url, "/api/workers", null, QUERY_TIMEOUT_MILLIS));
-                return Optional.of(
-                    new LeaderStatus(
-                        url,
-                        List.of(JsonFormat.MAPPER.treeToValue(workers, WorkerStatus[].class))));
-              } catch (IOException _) {
-                return Optional.empty();
-              }
-            });
+            url ->
+                findDocument(url, "/api/workers", WorkerStatus[].class)
+                    .map(workers -> new LeaderStatus(url, List.of(workers))));
+  }
+
+  /** Returns the leader's list of the replicas. Asks each coordinator at most once. */
+  Optional<List<ReplicaStatus>> findReplicas() {
+    return findLeaderUrl()
+        .flatMap(url -> findDocument(url, "/api/coordinators", ReplicaStatus[].class))
+        .map(List::of);
+  }
+
+  private <T> Optional<T> findDocument(String url, String path, Class<T> type) {
+    try {
+      return Optional.of(
+          JsonFormat.MAPPER.treeToValue(
+              parseResponse(sendRequest(url, path, null, QUERY_TIMEOUT_MILLIS)), type));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   public String waitForLeaderUrl() throws IOException {

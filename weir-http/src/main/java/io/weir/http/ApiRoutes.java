@@ -261,16 +261,19 @@ final class ApiRoutes {
   private Response createMetrics() throws IOException {
     var metrics = new PrometheusMetrics();
     Optional<List<JobView>> views = listJobsIfLeader();
+    metrics.addProcess();
     metrics.addCoordinator(views.isPresent());
     if (views.isPresent()) {
       List<WorkerStatus> workers = listWorkers(views.get());
       metrics.addWorkers(workers);
       metrics.addZones(ZoneStatus.listZones(control.listReplicas(), workers));
-      metrics.addJobs(
+      List<JobSnapshot> jobs =
           views.get().stream()
               .filter(view -> view.record().isActive())
               .map(monitor::createSnapshot)
-              .toList());
+              .toList();
+      metrics.addJobs(jobs);
+      metrics.addWorkerDemand(workers, jobs);
     }
     return metrics.createResponse();
   }

@@ -1,26 +1,18 @@
 package io.weir.http;
 
-import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
-import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
-import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
-import com.sun.net.httpserver.HttpsServer;
 import io.weir.api.store.ObjectStore;
-import io.weir.coordinator.state.RefusalException;
 import io.weir.network.ClusterSecret;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,8 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's HTTP server: authentication, size limits, and forwarding from a follower to the
@@ -45,7 +35,6 @@ public final class ApiServer implements AutoCloseable {
   /** Marks a request that a follower must refuse instead of forwarding it. */
   static final String LEADER_ONLY_HEADER = "Weir-Leader-Only";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
   private static final String BEARER_PREFIX = "Bearer ";
 
   private final ClusterControl control;
@@ -53,7 +42,7 @@ public final class ApiServer implements AutoCloseable {
   private final ApiClient peers;
   private final ApiRoutes routes;
   private final PauseDetector pauses;
-  private @Nullable HttpServer server;
+  private final HttpService service = new HttpService(this::routeRequest);
   private final ScheduledExecutorService sampler =
       Executors.newScheduledThreadPool(2, Thread.ofVirtual().factory());
 
@@ -77,69 +66,20 @@ public final class ApiServer implements AutoCloseable {
     var _ =
         sampler.scheduleWithFixedDelay(
             pauses::sampleClock, 0, PauseDetector.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxReqTime", "120");
   }
 
   /** Serves HTTPS if there is a {@code tlsContext}, and returns the bound port. */
   public int startServer(InetSocketAddress address, @Nullable SSLContext tlsContext)
       throws IOException {
-    if (tlsContext == null) {
-      server = HttpServer.create(address, 0);
-    } else {
-      HttpsServer secureServer = HttpsServer.create(address, 0);
-      secureServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
-      server = secureServer;
-    }
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/", this::handleExchange);
-    server.start();
+    int port = service.startServer(address, tlsContext);
     var _ = sampler.scheduleWithFixedDelay(routes::sampleJobs, 1, 1, TimeUnit.SECONDS);
-    return server.getAddress().getPort();
+    return port;
   }
 
   @Override
   public void close() {
     sampler.shutdownNow();
-    if (server != null) {
-      server.stop(0);
-    }
-  }
-
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response = createResponse(exchange);
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Content-Type", response.contentType);
-      headers.set("Cache-Control", "no-store");
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set(
-          "Content-Security-Policy",
-          "default-src 'self'; form-action 'none'; frame-ancestors 'none'");
-      if (exchange.getRequestMethod().equals("HEAD")) {
-        exchange.sendResponseHeaders(response.status, -1);
-      } else {
-        exchange.sendResponseHeaders(response.status, response.body.length);
-        exchange.getResponseBody().write(response.body);
-        // Closing first drains the request, and a refusal must not wait for that.
-        exchange.getResponseBody().flush();
-      }
-    }
-  }
-
-  private Response createResponse(HttpExchange exchange) throws IOException {
-    try {
-      return routeRequest(exchange);
-    } catch (HttpException exception) {
-      return Response.createError(exception.status, String.valueOf(exception.getMessage()));
-    } catch (RefusalException exception) {
-      return Response.createError(HTTP_BAD_REQUEST, String.valueOf(exception.getMessage()));
-    } catch (IOException | RuntimeException exception) {
-      LOGGER.warn("request path={} failed", exchange.getRequestURI().getRawPath(), exception);
-      return Response.createError(
-          HTTP_INTERNAL_ERROR,
-          Objects.requireNonNullElseGet(exception.getMessage(), exception::toString));
-    }
+    service.close();
   }
 
   private Response routeRequest(HttpExchange exchange) throws IOException {
@@ -156,8 +96,8 @@ public final class ApiServer implements AutoCloseable {
     }
     if (path.equals("/ready")) {
       boolean leader = control.isLeader();
-      if (!leader && peers.findLeaderUrl().isEmpty()) {
-        throw HttpException.createNoLeader();
+      if (!leader) {
+        checkCaughtUp();
       }
       return Response.createJson(Map.of("leader", leader));
     }
@@ -165,7 +105,7 @@ public final class ApiServer implements AutoCloseable {
     if (resource.isPresent()) {
       return resource.get();
     }
-    checkCredentials(exchange);
+    checkCredentials(exchange, secret);
     String method = exchange.getRequestMethod();
     if (!List.of("GET", "POST").contains(method)) {
       throw new HttpException(HTTP_NOT_FOUND, "there is no endpoint with method=" + method);
@@ -193,7 +133,17 @@ public final class ApiServer implements AutoCloseable {
     return peers.forwardRequest(leaderUrl, path, body);
   }
 
-  private void checkCredentials(HttpExchange exchange) {
+  /** A rolling restart may stop the next replica only once this one counts for the majority. */
+  private void checkCaughtUp() {
+    String replicaId = control.getReplicaId();
+    if (peers.findReplicas().orElseThrow(HttpException::createNoLeader).stream()
+        .noneMatch(replica -> replica.id().equals(replicaId) && replica.caughtUp())) {
+      throw new HttpException(
+          HTTP_UNAVAILABLE, "coordinator id=" + replicaId + " has not caught up with the leader");
+    }
+  }
+
+  static void checkCredentials(HttpExchange exchange, ClusterSecret secret) {
     String authorization = exchange.getRequestHeaders().getFirst("Authorization");
     if (authorization == null
         || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())

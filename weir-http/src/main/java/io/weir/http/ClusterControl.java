@@ -18,10 +18,12 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operations of {@link Leader} as blocking calls. All but {@link #isLeader} throw {@link
+ * The operations of {@link Leader} as blocking calls. All but the first two throw {@link
  * HttpException} on a follower, and {@link RefusalException} for an invalid request.
  */
 public interface ClusterControl {
+  String getReplicaId();
+
   boolean isLeader();
 
   List<JobView> listJobs();

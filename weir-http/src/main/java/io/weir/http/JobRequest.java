@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,13 +74,10 @@ public record JobRequest(
           "name=\"%s\" is not that of job %s: an update cannot rename a job"
               .formatted(name, spec.name()));
     }
-    var merged = new TreeMap<>(spec.parameters());
-    RuntimeParameters.REMOVED_NAMES.forEach(merged::remove);
-    merged.remove(RuntimeParameters.ALLOW_DROPPED_STATE);
-    merged.remove(RuntimeParameters.ALLOW_DROPPED_OUTPUT);
-    merged.remove(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS);
-    merged.remove(RuntimeParameters.ALLOW_PARTIAL_RESULTS);
-    merged.remove(RuntimeParameters.REPARTITION_SINKS);
+    Map<String, String> merged = RuntimeParameters.selectPersistent(spec.parameters());
+    if (parallelism != null && parallelism > 0) {
+      merged.remove(RuntimeParameters.AUTO_PARALLELISM);
+    }
     merged.putAll(Objects.requireNonNullElse(parameters, Map.of()));
     var result =
         new JobSpec(
@@ -99,6 +95,11 @@ public record JobRequest(
     if (merged.containsValue(null)
         || result.transportOverrides().stream().anyMatch(Objects::isNull)) {
       throw new RefusalException("parameters and transports must not contain null");
+    }
+    try {
+      var _ = RuntimeParameters.readAutoParallelism(merged);
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(String.valueOf(exception.getMessage()));
     }
     return result;
   }

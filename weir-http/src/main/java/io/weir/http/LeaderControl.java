@@ -33,21 +33,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs operations in a coordinator's mailbox and waits for them. */
 public final class LeaderControl implements ClusterControl {
+  private final String replicaId;
   private final Coordinator coordinator;
-
   private final Supplier<List<ReplicaStatus>> replicas;
   private final ObjectStore clusterStore;
   private final String storeLocation;
 
   public LeaderControl(
+      String replicaId,
       Coordinator coordinator,
       Supplier<List<ReplicaStatus>> replicas,
       ObjectStore clusterStore,
       String storeLocation) {
+    this.replicaId = replicaId;
     this.clusterStore = clusterStore;
     this.replicas = replicas;
     this.storeLocation = storeLocation;
     this.coordinator = coordinator;
+  }
+
+  @Override
+  public String getReplicaId() {
+    return replicaId;
   }
 
   @Override

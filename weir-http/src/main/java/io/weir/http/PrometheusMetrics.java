@@ -3,11 +3,15 @@ package io.weir.http;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
+import io.weir.http.status.WorkerDemand;
 import io.weir.http.status.WorkerStatus;
 import io.weir.http.status.ZoneStatus;
 import io.weir.protocol.job.JobPlan;
@@ -15,6 +19,7 @@ import io.weir.protocol.job.RegionRole;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +36,33 @@ final class PrometheusMetrics {
   private static final Pattern DURATION = Pattern.compile("\\b[0-9][0-9.]* (ms|s|min|h)\\b");
   private static final int MAX_CAUSE_LENGTH = 300;
 
+  /** Loads the management beans at the first scrape. */
+  private static final class ProcessMetrics {
+    static final PrometheusRegistry REGISTRY = new PrometheusRegistry();
+
+    static {
+      JvmMetrics.builder().register(REGISTRY);
+    }
+  }
+
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+
+  /** Adds the JVM's and the process's metrics, under their usual names. */
+  void addProcess() {
+    ProcessMetrics.REGISTRY.scrape().forEach(snapshots::add);
+  }
+
+  void addWorkerDemand(List<WorkerStatus> workers, List<JobSnapshot> jobs) {
+    WorkerDemand.countNeededWorkers(workers, jobs.stream().map(JobSnapshot::status).toList())
+        .ifPresent(
+            workerCount ->
+                addSample(
+                    "workers_needed",
+                    "The worker count at which the jobs keep half of the threads busy.",
+                    Labels.EMPTY,
+                    workerCount));
+  }
 
   void addCoordinator(boolean leader) {
     addSample(
@@ -115,13 +146,9 @@ final class PrometheusMetrics {
 
   Response createResponse() throws IOException {
     var output = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create()
-        .write(
-            output,
-            new MetricSnapshots(
-                gauges.values().stream()
-                    .map(GaugeSnapshot.Builder::build)
-                    .toArray(GaugeSnapshot[]::new)));
+    var all = new ArrayList<>(snapshots);
+    gauges.values().forEach(gauge -> all.add(gauge.build()));
+    PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(all));
     return new Response(
         HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
   }

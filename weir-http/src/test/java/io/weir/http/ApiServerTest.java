@@ -3,10 +3,14 @@ package io.weir.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.network.ClusterSecret;
 import io.weir.network.tls.ClusterKeyStore;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,12 +24,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,12 +110,45 @@ class ApiServerTest {
   }
 
   @Test
-  void isReadyOnlyWithLeader() throws Exception {
+  void isReadyOnlyOnceCaughtUpWithALeader() throws Exception {
+    controls.getLast().replicas =
+        List.of(new ReplicaStatus("c1", "", Release.CURRENT, false, true, false));
+    assertThat(sendRequest("/ready", null, null).body()).contains("id=c1 has not caught up");
+    controls.getLast().replicas =
+        List.of(new ReplicaStatus("c1", "", Release.CURRENT, false, true, true));
     assertThat(sendRequest("/ready", null, null).statusCode()).isEqualTo(200);
     controls.getLast().leader = false;
     assertThat(sendRequest("/ready", null, null).statusCode()).isEqualTo(503);
     assertThat(sendRequest("/api/jobs", token, null).statusCode()).isEqualTo(503);
     assertThat(sendRequest("/health", null, null).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void servesTheProbesAndMetricsOfAWorker() throws Exception {
+    var unreadyCause = new AtomicReference<>(Optional.of("starting"));
+    try (var worker = new WorkerServer(secret, unreadyCause::get)) {
+      int port =
+          worker.startServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+      urls.addFirst("http://127.0.0.1:" + port);
+      assertThat(sendRequest("/health", null, null).statusCode()).isEqualTo(200);
+      assertThat(sendRequest("/ready", null, null).statusCode()).isEqualTo(503);
+      unreadyCause.set(Optional.empty());
+      assertThat(sendRequest("/ready", null, null).statusCode()).isEqualTo(200);
+      assertThat(sendRequest("/metrics", null, null).statusCode()).isEqualTo(401);
+      assertThat(sendRequest("/metrics", token, null).body()).contains("jvm_memory_used_bytes");
+      assertThat(sendRequest("/api/jobs", token, null).statusCode()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void endsTheAutomaticParallelismWithAFixedOne() {
+    Map<String, String> automatic = Map.of(RuntimeParameters.AUTO_PARALLELISM, "true");
+    var spec = new JobSpec("a-1", 1, "a", JAR, automatic, List.of(), 4);
+    assertThat(new JobRequest(null, JAR, null, null, null, null, null, null).applyTo(spec))
+        .isEqualTo(spec);
+    assertThat(
+            new JobRequest(null, null, null, null, 2, null, null, null).applyTo(spec).parameters())
+        .isEmpty();
   }
 
   @Test

@@ -47,6 +47,11 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
+  public String getReplicaId() {
+    return "c1";
+  }
+
+  @Override
   public boolean isLeader() {
     return leader;
   }

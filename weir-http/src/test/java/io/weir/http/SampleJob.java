@@ -41,6 +41,7 @@ final class SampleJob {
   final List<RegionRecord.Failure> errors = new CopyOnWriteArrayList<>();
   final Map<String, String> parameters = new ConcurrentHashMap<>(Map.of("db.password", PASSWORD));
   volatile int attempt = 1;
+  volatile int missingCores;
   volatile boolean running = true;
   volatile String stallCause;
   volatile RegionRecord.State state = RegionRecord.State.RUNNING;
@@ -106,7 +107,7 @@ final class SampleJob {
         checkpointId,
         silent ? null : Long.valueOf(250),
         stallCause,
-        0,
+        missingCores,
         silent ? Collections.nCopies(parallelism, null) : reports);
   }
 

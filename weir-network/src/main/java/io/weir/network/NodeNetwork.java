@@ -86,7 +86,14 @@ public final class NodeNetwork implements Network, Closeable {
       ClusterSecret secret,
       boolean worker)
       throws IOException {
-    this(nodeId, hostLabel, NodeAddress.NO_ZONE, tcpAddress, secret, worker, null);
+    this(
+        nodeId,
+        hostLabel,
+        NodeAddress.NO_ZONE,
+        Binding.ofAddress(tcpAddress),
+        secret,
+        worker,
+        null);
   }
 
   /** Creates a network that uses mutual TLS between machines, unless {@code tls} is null. */
@@ -94,7 +101,7 @@ public final class NodeNetwork implements Network, Closeable {
       String nodeId,
       String hostLabel,
       String zone,
-      InetSocketAddress tcpAddress,
+      Binding binding,
       ClusterSecret secret,
       boolean worker,
       @Nullable SSLContext tls)
@@ -102,8 +109,10 @@ public final class NodeNetwork implements Network, Closeable {
     this.secret = secret;
     this.worker = worker;
     transports.put(TcpTransport.NAME, new TcpTransport());
-    if (worker) {
+    if (worker && binding.sharedMemory()) {
       transports.put(ShmTransport.NAME, new ShmTransport());
+    }
+    if (worker) {
       ServiceLoader.load(Transport.class)
           .forEach(transport -> transports.putIfAbsent(transport.getName(), transport));
     }
@@ -112,20 +121,23 @@ public final class NodeNetwork implements Network, Closeable {
           (_, transport) -> transport.isHostLocal() ? transport : new TlsTransport(transport, tls));
     }
     var endpoints = new TreeMap<String, String>();
-    InetSocketAddress boundAddress = tcpAddress;
+    InetSocketAddress advertised = binding.advertisedAddress();
     for (Transport transport : transports.values()) {
-      StreamListener listener = openListener(transport, boundAddress);
+      boolean tcp = transport.getName().equals(TcpTransport.NAME);
+      StreamListener listener = openListener(transport, tcp ? binding.listenAddress() : advertised);
       if (listener == null) {
         continue;
       }
-      if (endpoints.isEmpty()) {
-        boundAddress =
+      if (advertised.getPort() == 0) {
+        advertised =
             new InetSocketAddress(
-                tcpAddress.getAddress(),
+                advertised.getAddress(),
                 Integer.parseInt(listener.getEndpoint().replaceAll(".*:", "")));
       }
       streamListeners.add(listener);
-      endpoints.put(transport.getName(), listener.getEndpoint());
+      endpoints.put(
+          transport.getName(),
+          tcp ? advertised.getHostString() + ":" + advertised.getPort() : listener.getEndpoint());
       acceptKeys.add(
           loop.registerChannel(
               listener.getChannel(),
@@ -275,7 +287,8 @@ public final class NodeNetwork implements Network, Closeable {
         transport.equals(AUTO_TRANSPORT)
             ? sameHost ? ShmTransport.NAME : TcpTransport.NAME
             : transport;
-    return name.equals(ShmTransport.NAME) && !peer.endpoints().containsKey(name)
+    return name.equals(ShmTransport.NAME)
+            && !(transports.containsKey(name) && peer.endpoints().containsKey(name))
         ? TcpTransport.NAME
         : name;
   }

@@ -40,15 +40,20 @@ final class TestNode implements AutoCloseable, PeerListener {
 
   TestNode(String nodeId, int port, ClusterSecret secret, @Nullable SSLContext tls)
       throws IOException {
-    network =
-        new NodeNetwork(
-            nodeId,
-            "host",
-            NodeAddress.NO_ZONE,
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-            secret,
-            true,
-            tls);
+    this(
+        nodeId,
+        Binding.ofAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)),
+        secret,
+        tls);
+  }
+
+  TestNode(String nodeId, Binding binding) throws IOException {
+    this(nodeId, binding, SECRET, null);
+  }
+
+  private TestNode(String nodeId, Binding binding, ClusterSecret secret, @Nullable SSLContext tls)
+      throws IOException {
+    network = new NodeNetwork(nodeId, "host", NodeAddress.NO_ZONE, binding, secret, true, tls);
     network.setReceiver(Network.JOB_PROTOCOL, (_, message) -> messages.add(message));
     network.addPeerListener(this);
     network.startNetwork();

@@ -16,7 +16,8 @@ public interface Transport {
   boolean isHostLocal();
 
   /**
-   * Starts listening. {@code tcpAddress} is the node's TCP address, which is unique on its machine.
+   * Starts listening. {@code tcpAddress} is the node's advertised TCP address, which is unique on
+   * its machine.
    */
   StreamListener openListener(InetSocketAddress tcpAddress) throws IOException;
 

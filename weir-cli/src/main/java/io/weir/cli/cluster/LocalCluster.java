@@ -152,7 +152,7 @@ public final class LocalCluster {
               getZone(index),
               getHostAddress(0),
               settings.basePort() + 2 * index,
-              MemoryPlan.getCoordinatorOptions(),
+              MemoryPlan.parseSize(MemoryPlan.DEFAULT_COORDINATOR_SIZE).getCoordinatorOptions(),
               common));
     }
     var workerOptions =

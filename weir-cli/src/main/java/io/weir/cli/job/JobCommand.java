@@ -3,7 +3,6 @@ package io.weir.cli.job;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.api.connector.StartPosition;
 import io.weir.http.ApiClient;
-import io.weir.http.ApiServer;
 import io.weir.http.JobRequest;
 import io.weir.http.JsonFormat;
 import io.weir.http.Polling;
@@ -14,7 +13,6 @@ import io.weir.protocol.job.RuntimeParameters;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,14 +21,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.jar.JarFile;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Commands on jobs. Each returns once its change has taken effect. */
 @Command(name = "job", description = "Submit, inspect, change, repair and cancel jobs.")
@@ -54,10 +53,33 @@ public final class JobCommand {
 
     @Option(
         names = "--parallelism",
-        paramLabel = "N",
+        paramLabel = "N|auto",
         description =
-            "Tasks per operator; 0 derives it from the cluster. Default: 0 for a new job, otherwise unchanged.")
-    @Nullable Integer parallelism;
+            "Tasks per operator; 0 derives it from the cluster once, and auto whenever its workers change. Default: 0 for a new job, otherwise unchanged.")
+    void setParallelism(String text) {
+      if (text.equals("auto")) {
+        followsWorkers = true;
+        parallelism = 0;
+      } else if (text.matches("-?[0-9]{1,9}")) {
+        parallelism = Integer.valueOf(text);
+      } else {
+        throw new ParameterException(
+            command.commandLine(), "--parallelism=" + text + " is neither a number nor auto");
+      }
+    }
+
+    @Spec(Spec.Target.MIXEE)
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec command;
+
+    private @Nullable Integer parallelism;
+    private boolean followsWorkers;
+
+    @Option(
+        names = "--class",
+        paramLabel = "NAME",
+        description = "The job's class in the JAR. Default: its manifest's Weir-Job.")
+    @Nullable String jobClass;
 
     @Option(
         names = "--allow-dropped-state",
@@ -106,6 +128,12 @@ public final class JobCommand {
         parameters.put(
             RuntimeParameters.ALLOW_DROPPED_STATE, String.join(",", droppedStateOverrides));
       }
+      if (jobClass != null && jar == null) {
+        throw new IllegalArgumentException("--class needs --jar");
+      }
+      if (followsWorkers) {
+        parameters.put(RuntimeParameters.AUTO_PARALLELISM, "true");
+      }
       if (allowUnequalOffsets) {
         parameters.put(RuntimeParameters.ALLOW_UNEQUAL_OFFSETS, "true");
       }
@@ -119,12 +147,12 @@ public final class JobCommand {
       return JsonFormat.MAPPER.writeValueAsBytes(
           new JobRequest(
               name,
-              jar == null ? null : uploadJar(client, jar),
+              jar == null ? null : JarUpload.uploadJar(client, jar, jobClass),
               parameters,
               transports,
               parallelism,
               savepoint == null ? null : SavepointCommand.resolveLocation(savepoint),
-              previousJar == null ? null : uploadJar(client, previousJar),
+              previousJar == null ? null : JarUpload.uploadJar(client, previousJar, null),
               previousParameters));
     }
   }
@@ -414,26 +442,6 @@ public final class JobCommand {
             () -> Optional.of(fetchStatus(client, job)).filter(check::hasStarted));
     System.out.println(
         "job " + started.name() + " is " + started.state() + " with id " + started.id());
-  }
-
-  private static String uploadJar(ApiClient client, Path jar) throws IOException {
-    if (!Files.isRegularFile(jar)) {
-      throw new IllegalArgumentException(
-          jar + (Files.exists(jar) ? " is not a JAR file" : " does not exist"));
-    }
-    if (Files.size(jar) > ApiServer.MAX_JAR_BYTES) {
-      throw new IllegalArgumentException(
-          jar
-              + " has "
-              + Files.size(jar)
-              + " bytes, above the limit of "
-              + ApiServer.MAX_JAR_BYTES);
-    }
-    try (var _ = new JarFile(jar.toFile())) {
-      return client.postBody("/api/jars", Files.readAllBytes(jar), true).path("jar").asText();
-    } catch (ZipException exception) {
-      throw new IllegalArgumentException(jar + " is not a JAR file", exception);
-    }
   }
 
   /** A name can pass to another job between two requests of one command. */

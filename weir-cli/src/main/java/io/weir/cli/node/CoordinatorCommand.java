@@ -17,6 +17,7 @@ import io.weir.coordinator.state.ReplicatedState;
 import io.weir.http.ApiClient;
 import io.weir.http.ApiServer;
 import io.weir.http.LeaderControl;
+import io.weir.network.Binding;
 import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
 import io.weir.protocol.concurrent.ThreadScheduler;
@@ -28,8 +29,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Assembles a coordinator process. */
 @Command(
@@ -43,13 +46,30 @@ public final class CoordinatorCommand {
   @Command(
       name = "run",
       description = "Run the replica --id of --coordinators. It serves HTTP on the next port.")
-  void runCoordinator(@Mixin NodeOptions options) throws IOException, InterruptedException {
+  void runCoordinator(
+      @Mixin NodeOptions options,
+      @Option(
+              names = "--listen",
+              paramLabel = "HOST:PORT",
+              description = "The local address. Default: this id's entry of --coordinators.")
+          @Nullable String listen,
+      @Option(
+              names = "--coordinator-memory",
+              paramLabel = "SIZE",
+              defaultValue = MemoryPlan.DEFAULT_COORDINATOR_SIZE,
+              description = "The memory of the whole process. Default: ${DEFAULT-VALUE}.")
+          String memory)
+      throws IOException, InterruptedException {
     if (options.printJvmOptions) {
-      MemoryPlan.getCoordinatorOptions().forEach(System.out::println);
+      MemoryPlan.parseSize(memory).getCoordinatorOptions().forEach(System.out::println);
       return;
     }
     NodeOptions.prepareProcess();
-    InetSocketAddress address = options.parseListenAddress(options.coordinators.get(options.id));
+    String entry = options.coordinators.get(options.id);
+    InetSocketAddress address = options.parseListenAddress(listen == null ? entry : listen);
+    // The name of a starting container may not resolve yet.
+    InetSocketAddress advertised =
+        listen == null ? options.parseAdvertisedAddress(entry) : options.parseOwnEntry();
     ClusterSecret secret = options.readSecret();
     SSLContext tlsContext = options.loadTlsContext();
     ApiClient peers = ApiClient.forAddresses(options.coordinators.values(), secret, tlsContext);
@@ -63,7 +83,7 @@ public final class CoordinatorCommand {
             options.id,
             options.id,
             options.getZone(),
-            address,
+            new Binding(address, advertised, false),
             clusterStore.deriveNodeSecret(secret),
             false,
             tlsContext);
@@ -78,7 +98,7 @@ public final class CoordinatorCommand {
         new Coordinator(new Coordinator.Services(scheduler, verifiedNetwork, log, state, jobStore));
     network.startNetwork();
     new ApiServer(
-            new LeaderControl(coordinator, log::listReplicas, store, options.store),
+            new LeaderControl(options.id, coordinator, log::listReplicas, store, options.store),
             store,
             secret,
             peers)

@@ -5,6 +5,7 @@ import io.weir.cli.Main;
 import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogFormat;
 import io.weir.coordinator.membership.SameStoreNetwork;
+import io.weir.network.Binding;
 import io.weir.network.NodeNetwork;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.control.ControlMessage;
@@ -26,9 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /**
  * Tells the coordinators why a worker ends by itself. Where the worker can run no further code, its
@@ -36,6 +38,7 @@ import picocli.CommandLine.Option;
  */
 @SuppressWarnings("NullAway.Init")
 public final class CrashReporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CrashReporter.class);
   private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -44,8 +47,7 @@ public final class CrashReporter {
 
   @Mixin private NodeOptions options;
 
-  @Option(names = "--listen")
-  private String listen;
+  @Mixin private WorkerAddressOptions addresses;
 
   private CrashReporter() {}
 
@@ -99,7 +101,12 @@ public final class CrashReporter {
         });
     // The class loader replaces all calls but those through reflection or other class loaders.
     ExitListener.addListener(
-        call -> reportFailure(network, coordinators, "a call of System.exit", call));
+        call -> {
+          if (JobScope.findCurrentAttempt() != null) {
+            LOGGER.error("a job has called System.exit, so the process ends", call);
+          }
+          reportFailure(network, coordinators, "a call of System.exit", call);
+        });
   }
 
   private static void reportFailure(
@@ -138,12 +145,16 @@ public final class CrashReporter {
             registry.findSuspects(report.stackTrace()), registry.listThreadOwners());
     ClusterStore store = ClusterStore.waitForIdentity(ObjectStores.openStore(options.store));
     String id = options.id + " crash reporter";
+    Binding binding = addresses.createBinding(options);
     var network =
         new NodeNetwork(
             id,
             id,
             options.getZone(),
-            new InetSocketAddress(options.parseListenAddress(listen).getAddress(), 0),
+            new Binding(
+                new InetSocketAddress(binding.listenAddress().getAddress(), 0),
+                new InetSocketAddress(binding.advertisedAddress().getAddress(), 0),
+                false),
             store.deriveNodeSecret(options.readSecret()),
             false,
             options.loadTlsContext());

@@ -20,6 +20,7 @@ final class ExitListener extends Handler {
   /** {@code listener} receives the stack trace of the call. */
   static void addListener(Consumer<Throwable> listener) {
     RUNTIME_LOGGER.setLevel(Level.FINE);
+    RUNTIME_LOGGER.setUseParentHandlers(false);
     RUNTIME_LOGGER.addHandler(new ExitListener(listener));
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
@@ -75,6 +76,11 @@ final class NodeOptions {
    */
   static void prepareProcess() {
     LogFormat.configureLogging();
+    // A replaced node keeps its name and can have another IP address. The defaults are 30 and 10 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // During an outage of the name server, the last address stays in use.
+    Security.setProperty("networkaddress.cache.stale.ttl", "3600");
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           LOGGER.error("thread={} failed, so the process ends", thread.getName(), failure);
@@ -118,19 +124,9 @@ final class NodeOptions {
         .toList();
   }
 
+  /** Parses the address of the socket, and checks that its connections are protected. */
   InetSocketAddress parseListenAddress(@Nullable String text) {
-    if (text == null || !text.matches(".+:[0-9]{1,5}")) {
-      throw new IllegalArgumentException(
-          "the address of " + id + " is " + text + ", not HOST:PORT");
-    }
-    var address =
-        new InetSocketAddress(
-            text.substring(0, text.lastIndexOf(':')),
-            Integer.parseInt(text.substring(text.lastIndexOf(':') + 1)));
-    if (address.isUnresolved() || address.getAddress().isAnyLocalAddress()) {
-      throw new IllegalArgumentException(
-          "address=" + text + " must name this machine as its peers reach it");
-    }
+    InetSocketAddress address = resolveAddress(text);
     if (!address.getAddress().isLoopbackAddress() && tlsKeyStore == null && !allowPlaintext) {
       throw new IllegalArgumentException(
           "address="
@@ -138,5 +134,41 @@ final class NodeOptions {
               + " is not loopback: pass --tls-key-store, or --allow-plaintext on a trusted network");
     }
     return address;
+  }
+
+  /** Parses the address that peers connect to. */
+  InetSocketAddress parseAdvertisedAddress(@Nullable String text) {
+    InetSocketAddress address = resolveAddress(text);
+    if (address.getAddress().isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "address="
+              + text
+              + " must name this machine as its peers reach it: in --advertise for a worker, and in --coordinators for a coordinator");
+    }
+    return address;
+  }
+
+  /** Returns this coordinator's entry of {@code --coordinators}, without resolving its host. */
+  InetSocketAddress parseOwnEntry() {
+    return parseAddress(coordinators.get(id));
+  }
+
+  private InetSocketAddress resolveAddress(@Nullable String text) {
+    InetSocketAddress parsed = parseAddress(text);
+    var address = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException("cannot resolve the host of address=" + text);
+    }
+    return address;
+  }
+
+  private InetSocketAddress parseAddress(@Nullable String text) {
+    if (text == null || !text.matches(".+:[0-9]{1,5}")) {
+      throw new IllegalArgumentException(
+          "the address of " + id + " is " + text + ", not HOST:PORT");
+    }
+    int separator = text.lastIndexOf(':');
+    return InetSocketAddress.createUnresolved(
+        text.substring(0, separator), Integer.parseInt(text.substring(separator + 1)));
   }
 }

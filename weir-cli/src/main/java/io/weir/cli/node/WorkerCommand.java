@@ -6,8 +6,12 @@ import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogRotation;
 import io.weir.cli.process.MemoryGuard;
 import io.weir.cli.process.MemoryPlan;
+import io.weir.cli.process.TerminationSignal;
 import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.membership.WorkerRegistration;
+import io.weir.http.ApiClient;
+import io.weir.http.WorkerServer;
+import io.weir.network.Binding;
 import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
 import io.weir.protocol.concurrent.Scheduler;
@@ -25,6 +29,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,17 +53,7 @@ public final class WorkerCommand {
   @Command(name = "run", description = "Run a worker.")
   void runWorker(
       @Mixin NodeOptions options,
-      @Option(
-              names = "--listen",
-              required = true,
-              paramLabel = "HOST:PORT",
-              description = "The address that peers reach this worker at.")
-          String listen,
-      @Option(
-              names = "--host-label",
-              paramLabel = "LABEL",
-              description = "Equal for workers that share memory. Default: the host of --listen.")
-          @Nullable String hostLabel,
+      @Mixin WorkerAddressOptions addresses,
       @Option(
               names = "--threads",
               paramLabel = "T",
@@ -75,7 +70,17 @@ public final class WorkerCommand {
               names = "--disk-cache-gib",
               paramLabel = "N",
               description = "The local cache of state files. Default: half of the free space.")
-          @Nullable Double diskCacheGib)
+          @Nullable Double diskCacheGib,
+      // A drain replaces a recovery by a planned move. It is off since it delays the stop of a
+      // whole
+      // cluster. Set it where workers are replaced one by one. See journal/kubernetes.md.
+      @Option(
+              names = "--drain-timeout",
+              paramLabel = "SECONDS",
+              defaultValue = "0",
+              description =
+                  "After SIGTERM, wait this long for other workers to take the tasks. Default: 0.")
+          int drainTimeoutSeconds)
       throws IOException, InterruptedException {
     MemoryPlan plan = MemoryPlan.parseSize(memory);
     int threadCount = threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
@@ -85,13 +90,23 @@ public final class WorkerCommand {
       return;
     }
     NodeOptions.prepareProcess();
-    InetSocketAddress address = options.parseListenAddress(listen);
+    Binding binding = addresses.createBinding(options);
     ClusterSecret secret = options.readSecret();
+    SSLContext tlsContext = options.loadTlsContext();
+    if (drainTimeoutSeconds < 0) {
+      throw new IllegalArgumentException("--drain-timeout=" + drainTimeoutSeconds + " is negative");
+    }
     if (options.coordinators.containsKey(options.id)) {
       throw new IllegalArgumentException(
           "id=" + options.id + " is that of a coordinator: choose another --id");
     }
     FileChannel directoryLock = DataDirectoryLock.lockDirectory(options.dataDirectory);
+    var lifecycle = new WorkerLifecycle(options.id);
+    if (addresses.findHttpAddress(binding) instanceof InetSocketAddress httpAddress) {
+      var _ =
+          new WorkerServer(secret, lifecycle::findUnreadyCause)
+              .startServer(httpAddress, tlsContext);
+    }
     ClusterStore clusterStore = ClusterStore.waitForIdentity(ObjectStores.openStore(options.store));
     clusterStore.startMonitor(STORE_CHECK_INTERVAL, VerifiedStore::verifyIdentity);
     ObjectStore store = clusterStore.store();
@@ -99,12 +114,12 @@ public final class WorkerCommand {
     var network =
         new NodeNetwork(
             options.id,
-            hostLabel == null ? address.getHostString() : hostLabel,
+            addresses.getHostLabel(binding),
             options.getZone(),
-            address,
+            binding,
             clusterStore.deriveNodeSecret(secret),
             true,
-            options.loadTlsContext());
+            tlsContext);
     // No peer knows this incarnation before its first heartbeat.
     network.startNetwork();
     WorkerRegistration.registerWorker(network, store);
@@ -129,9 +144,20 @@ public final class WorkerCommand {
             new JarJobLoader(store, options.dataDirectory.resolve("jars")),
             plan.getBufferBytes());
     session.startSession(runtime);
+    // The leader reports its clock in answer to a heartbeat, which proves both directions.
+    lifecycle.setProbes(
+        () -> session.getLeaderEpochMillis() != Long.MIN_VALUE,
+        () -> !runtime.getReports().isEmpty());
 
+    if (drainTimeoutSeconds > 0) {
+      TerminationSignal.runBeforeExit(
+          () ->
+              lifecycle.drainWorker(
+                  ApiClient.forAddresses(options.coordinators.values(), secret, tlsContext),
+                  Duration.ofSeconds(drainTimeoutSeconds)));
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownWorker(runtime, network)));
-    options.logStart("worker", address);
+    options.logStart("worker", binding.listenAddress());
     try (directoryLock) {
       LogRotation.rotateUntilExit();
     }

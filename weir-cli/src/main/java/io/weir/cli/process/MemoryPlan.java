@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Divides a worker's memory among the heap, off-heap state and the JVM itself, and chooses the
- * JVM's options.
+ * Divides a node's memory among the heap, off-heap state and the JVM itself, and chooses the JVM's
+ * options.
  */
 public record MemoryPlan(long totalBytes) {
+  public static final String DEFAULT_COORDINATOR_SIZE = "1280m";
+
   private static final long MIB = 1024 * 1024;
   private static final long MIN_BYTES = 96 * MIB;
 
@@ -53,15 +55,22 @@ public record MemoryPlan(long totalBytes) {
             : 0;
     if (bytes < MIN_BYTES) {
       throw new IllegalArgumentException(
-          "worker memory=" + text + " is not a size of at least 96m, such as 512m or 2g");
+          "memory=" + text + " is not a size of at least 96m, such as 512m or 2g");
     }
     return new MemoryPlan(bytes);
   }
 
-  public static List<String> getCoordinatorOptions() {
+  public List<String> getCoordinatorOptions() {
+    long heapMib = totalBytes / MIB * 3 / 5;
+    long initialMib = Math.min(96, heapMib);
     var options = new ArrayList<>(COMMON_OPTIONS);
     options.addAll(
-        List.of("-XX:+UseSerialGC", "-Xmx768m", "-Xms96m", "-Xmn48m", "-XX:TieredStopAtLevel=1"));
+        List.of(
+            "-XX:+UseSerialGC",
+            "-Xmx" + heapMib + "m",
+            "-Xms" + initialMib + "m",
+            "-Xmn" + initialMib / 2 + "m",
+            "-XX:TieredStopAtLevel=1"));
     return options;
   }
 

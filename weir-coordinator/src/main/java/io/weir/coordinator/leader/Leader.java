@@ -32,6 +32,7 @@ import io.weir.coordinator.state.ReplicatedState;
 import io.weir.coordinator.state.StoredJobs;
 import io.weir.coordinator.update.JobRewind;
 import io.weir.coordinator.update.JobUpdate;
+import io.weir.coordinator.update.ParallelismPolicy;
 import io.weir.coordinator.update.ReleaseUpgrade;
 import io.weir.coordinator.update.UpdateFactory;
 import io.weir.protocol.control.ControlMessage;
@@ -72,6 +73,7 @@ public final class Leader {
   private final JobTable jobs;
   private final JobLauncher launcher;
   private final ReleaseUpgrade releaseUpgrade;
+  private final ParallelismPolicy parallelismPolicy;
   private final CrashPolicy crashPolicy;
   private final long startMillis;
   private boolean ready;
@@ -109,6 +111,7 @@ public final class Leader {
     savepoints = new Savepoints(period, store, planning);
     launcher = new JobLauncher(period, store, writer, builder, planning, savepoints, jobs);
     releaseUpgrade = new ReleaseUpgrade(workers, updates, planning);
+    parallelismPolicy = new ParallelismPolicy(workers, updates, planning);
     crashPolicy = new CrashPolicy(workers, updates, jobs);
     new RecordAdoption(period, state, store, writer, reported).adoptRecords(this::startLeading);
   }
@@ -284,6 +287,7 @@ public final class Leader {
     largeWriteProber.advanceRound();
     jobs.listJobs().forEach(JobSupervisor::reconcileRegions);
     jobs.listJobs().forEach(releaseUpgrade::advanceJob);
+    parallelismPolicy.reconcileJobs(jobs.listJobs());
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {

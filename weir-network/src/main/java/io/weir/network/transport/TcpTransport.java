@@ -4,6 +4,7 @@ import io.weir.api.transport.ByteStream;
 import io.weir.api.transport.StreamListener;
 import io.weir.api.transport.Transport;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -16,6 +17,8 @@ import java.nio.channels.SocketChannel;
 public final class TcpTransport implements Transport {
   public static final String NAME = "tcp";
   static final int LISTEN_BACKLOG = 4096;
+
+  private final HostResolver resolver = new HostResolver(InetAddress::getByName);
 
   @Override
   public String getName() {
@@ -55,10 +58,8 @@ public final class TcpTransport implements Transport {
     int separator = endpoint.lastIndexOf(':');
     var address =
         new InetSocketAddress(
-            endpoint.substring(0, separator), Integer.parseInt(endpoint.substring(separator + 1)));
-    if (address.isUnresolved()) {
-      throw new IOException("cannot resolve the host of " + endpoint);
-    }
+            resolver.resolveHost(endpoint.substring(0, separator)),
+            Integer.parseInt(endpoint.substring(separator + 1)));
     var stream = new TcpStream(SocketChannel.open());
     try {
       stream.socket.connect(address);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,6 +39,9 @@ public final class RuntimeParameters {
 
   /** Lets one change of a job's code take effect at other offsets in each of its regions. */
   public static final String ALLOW_UNEQUAL_OFFSETS = "weir.allow-unequal-offsets";
+
+  /** With {@code true}, the leader rescales the job to the threads of the available workers. */
+  public static final String AUTO_PARALLELISM = "weir.auto-parallelism";
 
   /**
    * The log to which declared regions append their checkpoints. It replaces a PUT on the output's
@@ -97,8 +101,16 @@ public final class RuntimeParameters {
   public static final String REWIND_POSITION = "weir.rewind-position";
 
   /** The former parameters of {@link InputRules}, which an update removes from a stored job. */
-  public static final List<String> REMOVED_NAMES =
+  private static final List<String> REMOVED_NAMES =
       List.of("weir.confirm-time-jumps", "weir.detect-tombstones");
+
+  private static final List<String> REQUEST_SCOPED_NAMES =
+      List.of(
+          ALLOW_DROPPED_OUTPUT,
+          ALLOW_DROPPED_STATE,
+          ALLOW_PARTIAL_RESULTS,
+          ALLOW_UNEQUAL_OFFSETS,
+          REPARTITION_SINKS);
 
   private static final List<String> NAMES =
       List.of(
@@ -106,6 +118,7 @@ public final class RuntimeParameters {
           ALLOW_DROPPED_STATE,
           ALLOW_PARTIAL_RESULTS,
           ALLOW_UNEQUAL_OFFSETS,
+          AUTO_PARALLELISM,
           CHECKPOINT_LOG,
           CONSOLIDATION_INTERVAL,
           LINK_SAVEPOINT,
@@ -164,6 +177,20 @@ public final class RuntimeParameters {
                     + name
                     + suggestName(name, knownNames))
         .toList();
+  }
+
+  /** Returns a mutable copy of the parameters that a job's next update inherits. */
+  public static Map<String, String> selectPersistent(Map<String, String> jobParameters) {
+    var persistent = new TreeMap<>(jobParameters);
+    REMOVED_NAMES.forEach(persistent::remove);
+    REQUEST_SCOPED_NAMES.forEach(persistent::remove);
+    return persistent;
+  }
+
+  public static boolean readAutoParallelism(Map<String, String> jobParameters) {
+    return new Parameters(jobParameters)
+        .getChoice(AUTO_PARALLELISM, "false", "true")
+        .equals("true");
   }
 
   public static List<String> listResetSinkIds(Map<String, String> jobParameters) {

@@ -29,8 +29,10 @@ import org.slf4j.LoggerFactory;
  * attempts and jobs.
  */
 public final class JarJobLoader implements JobLoader {
+  /** The manifest attribute that names the job's class. */
+  public static final String JOB_ATTRIBUTE = "Weir-Job";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(JarJobLoader.class);
-  private static final String JOB_ATTRIBUTE = "Weir-Job";
   private static final int MAX_LOADED_JARS = 8;
   private static final String UPLOAD_ADVICE = ". Upload the JAR again with job update --jar";
 
@@ -173,7 +175,10 @@ public final class JarJobLoader implements JobLoader {
       String className =
           manifest == null ? null : manifest.getMainAttributes().getValue(JOB_ATTRIBUTE);
       if (className == null) {
-        throw new IllegalArgumentException("the JAR's manifest has no attribute " + JOB_ATTRIBUTE);
+        throw new IllegalArgumentException(
+            "the JAR's manifest has no attribute "
+                + JOB_ATTRIBUTE
+                + ": add it, or pass --class to the job command");
       }
       return className;
     }

@@ -19,3 +19,17 @@ The bounds depend on data in each worker's JDK. A sender with other rules than t
 
 The sender stores the hash too, since combined accumulators in channels name only their pane's start. It omits closed windows only in a checkpoint with empty channels.
 The hash covers every window from the first open one to the last, so one record that is dated years ahead makes any change until then count.
+
+## Early results
+
+A window must know which keys to emit first, and which have changed since, through any failure: a lost correction leaves a wrong row until the final result.
+
+| option | cost for a punctual record | verdict |
+| --- | --- | --- |
+| a timer for each key and window, as a Flink trigger has | a second lookup | not built |
+| a flag in each accumulator, and a scan for each round | none | Not built: a round costs all keys of all open windows, and the flag changes the stored format. |
+| a set of changed keys on the heap | none | Not built: unbounded after an outage of many meters. |
+| one scan of the pane, and a keyed table for the records behind its position | two comparisons for each batch | chosen |
+
+The table's namespace is the due time, since nothing may write to a namespace while it is drained. Early results have the operator's output time as their log time, so a sink that sorts by log time neither holds nor reorders them.
+Discarding an early function's writes was rejected: a function that appends to its history and reads it back would silently see another history than in its final call.

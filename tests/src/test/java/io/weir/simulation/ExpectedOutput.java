@@ -9,6 +9,7 @@ final class ExpectedOutput {
     final String sequenceKey;
     final long position;
     int remainingCount;
+    boolean optional;
 
     Line(String sequenceKey, long position) {
       this.sequenceKey = sequenceKey;
@@ -34,6 +35,11 @@ final class ExpectedOutput {
     missingCount++;
   }
 
+  /** Like {@link #addLine}, for a line that may appear any number of times. */
+  void addOptionalLine(String text, String sequenceKey, long position) {
+    lines.computeIfAbsent(text, _ -> new Line(sequenceKey, position)).optional = true;
+  }
+
   /** Accepts the lines in any order, which makes the sink unkeyed. */
   void ignoreOrder() {
     ordered = false;
@@ -55,8 +61,9 @@ final class ExpectedOutput {
     String[] parts = publishedText.split("#", -1);
     String text = parts[0];
     Line line = lines.get(text);
-    missingCount--;
-    if (line == null || line.remainingCount-- == 0) {
+    boolean required = line == null || !line.optional;
+    missingCount -= required ? 1 : 0;
+    if (line == null || (required && line.remainingCount-- == 0)) {
       queue.reportViolation(
           "P2: sink="
               + sinkId

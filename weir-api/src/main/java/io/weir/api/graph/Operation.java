@@ -15,6 +15,7 @@ import io.weir.api.state.StateSpec;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator does, with the user's functions. */
 public sealed interface Operation {
@@ -48,8 +49,12 @@ public sealed interface Operation {
       Windows windows,
       Aggregation<?, A> aggregation,
       WindowFunction<K, A, R> function,
-      List<StateSpec> states)
+      List<StateSpec> states,
+      @Nullable EarlyResults<K, A, R> early)
       implements Combining {}
+
+  /** See {@link io.weir.api.AggregatedStream#processWithEarlyResults}. */
+  record EarlyResults<K, A, R>(long delayMillis, WindowFunction<K, A, R> function) {}
 
   /** A function of all records that one or two inputs have in a window. */
   record GroupWindows<K, T, U, R>(

@@ -45,6 +45,10 @@ final class WindowEdge extends OutputEdge {
   private final @Nullable Combiner combiner;
 
   private final long latenessMillis;
+
+  /** The log time from the end of a window to its first results. */
+  private final long resultDelayMillis;
+
   private final String section;
   private final @Nullable ZoneRulesCheck zoneCheck;
   private final String zoneSection;
@@ -101,6 +105,8 @@ final class WindowEdge extends OutputEdge {
             : null;
     latenessMillis =
         setup.graph().getInputProperties(setup.getEdge().consumer(), 0).latenessMillis();
+    resultDelayMillis =
+        operation.early() == null ? latenessMillis : operation.early().delayMillis();
     section = SECTION_PREFIX + setup.edgeIndex();
     if (combiner != null) {
       combiner.flushSnapshot(setup.context().restored(), SECTION_PREFIX + baseEdgeIndex);
@@ -151,7 +157,7 @@ final class WindowEdge extends OutputEdge {
     if (combiner != null) {
       long time = super.getTime();
       combiner.prepareSnapshot(
-          emptyChannels ? Times.END : Times.subtractMillis(time, latenessMillis));
+          emptyChannels ? Times.END : Times.subtractMillis(time, resultDelayMillis));
       heldTime = time;
       drainedTime = emptyChannels ? Times.subtractMillis(time, latenessMillis) : Times.UNKNOWN;
     }
@@ -162,7 +168,8 @@ final class WindowEdge extends OutputEdge {
   void advanceTime() {
     boolean caching = cache != null && cache.flushEntries();
     long time = super.getTime();
-    if (combiner != null && combiner.holdsClosedPane(Times.subtractMillis(time, latenessMillis))) {
+    if (combiner != null
+        && combiner.holdsClosedPane(Times.subtractMillis(time, resultDelayMillis))) {
       combiner.flushAccumulators();
     }
     heldTime = time;

@@ -47,6 +47,10 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
         long latenessMillis =
             graph.getInputProperties(edge.consumer(), edge.input().port()).latenessMillis();
         schedules.add(createSchedule(windows, latenessMillis));
+        if (operation instanceof Operation.AggregateWindows<?, ?, ?> aggregate
+            && aggregate.early() != null) {
+          schedules.add(createSchedule(windows, aggregate.early().delayMillis()));
+        }
       } else if (!visitedVertices.get(edge.targetVertex())) {
         visitedVertices.set(edge.targetVertex());
         graph.getEdges().stream()

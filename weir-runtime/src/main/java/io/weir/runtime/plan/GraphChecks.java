@@ -46,6 +46,7 @@ public final class GraphChecks {
     }
     regions.forEach(EventTimeCheck::checkSources);
     regions.forEach(WallClockCheck::checkGraph);
+    regions.forEach(EarlyResultCheck::checkGraph);
     regions.forEach(OrderCheck::checkGraph);
     regions.forEach(SourceRules::checkRecordTypes);
   }

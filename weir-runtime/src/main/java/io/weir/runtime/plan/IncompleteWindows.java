@@ -132,24 +132,33 @@ public final class IncompleteWindows {
 
   private static <K, A, R> Operation guardAggregation(
       Operation.AggregateWindows<K, A, R> aggregate, long lastStart) {
-    WindowFunction<K, A, R> function = aggregate.function();
+    Operation.EarlyResults<K, A, R> early = aggregate.early();
     return new Operation.AggregateWindows<>(
         aggregate.windows(),
         aggregate.aggregation(),
-        new WindowFunction<K, A, R>() {
-          @Override
-          public void processWindow(Window window, A accumulator, KeyedContext<K, R> context) {
-            if (window.start() > lastStart) {
-              function.processWindow(window, accumulator, context);
-            }
-          }
+        guardFunction(aggregate.function(), lastStart),
+        aggregate.states(),
+        early == null
+            ? null
+            : new Operation.EarlyResults<>(
+                early.delayMillis(), guardFunction(early.function(), lastStart)));
+  }
 
-          @Override
-          public OptionalLong getPrefetchNamespace(Window window) {
-            return function.getPrefetchNamespace(window);
-          }
-        },
-        aggregate.states());
+  private static <K, A, R> WindowFunction<K, A, R> guardFunction(
+      WindowFunction<K, A, R> function, long lastStart) {
+    return new WindowFunction<>() {
+      @Override
+      public void processWindow(Window window, A accumulator, KeyedContext<K, R> context) {
+        if (window.start() > lastStart) {
+          function.processWindow(window, accumulator, context);
+        }
+      }
+
+      @Override
+      public OptionalLong getPrefetchNamespace(Window window) {
+        return function.getPrefetchNamespace(window);
+      }
+    };
   }
 
   private static <K, T, U, R> Operation guardCoGroup(

@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.keyed;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
@@ -19,6 +20,13 @@ public final class DerivedKey {
     bytes.setPosition(0);
     bytes.writeBytes(base.array, base.offset, base.length);
     return bytes;
+  }
+
+  /** Turns a derived key whose suffix is one long into its base, and returns that long. */
+  public static long removeLongSuffix(StateKey key) {
+    key.length -= Long.BYTES;
+    key.hash = KeyHash.computeHash(key.array, key.offset, key.length);
+    return Bytes.getLong(key.array, key.offset + key.length);
   }
 
   /** Returns a view that is valid until the next {@link #startKey}. */

@@ -3,10 +3,8 @@ package io.weir.runtime.operator.window;
 import io.weir.api.Windows;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
-import io.weir.api.io.Bytes;
 import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.operator.keyed.KeyedSetup;
-import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import io.weir.state.file.StoredKey;
 import io.weir.state.keyed.EntryBatch;
@@ -209,9 +207,7 @@ public final class PaneTable {
       findFirstPacked();
       return false;
     }
-    polledKey.length -= Long.BYTES;
-    polledKey.hash = KeyHash.computeHash(polledKey.array, polledKey.offset, polledKey.length);
-    long pane = Bytes.getLong(polledKey.array, polledKey.offset + polledKey.length);
+    long pane = DerivedKey.removeLongSuffix(polledKey);
     handler.handleEntry(pane, polledKey, polledValue);
     return true;
   }

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
 import io.weir.api.Windows;
+import io.weir.api.graph.Operation;
 import io.weir.api.state.StateSpec;
 import io.weir.runtime.channel.TaskSignals;
 import io.weir.runtime.operator.Operator;
@@ -37,6 +38,7 @@ final class WindowOperator implements Operator {
   private final PaneTable[] tables;
   private final InputWatermarks watermarks;
   private final WindowFiring firing;
+  private final @Nullable EarlyFiring early;
   private final StatePrefetcher prefetcher;
   private final PaneBatch batch;
 
@@ -49,7 +51,12 @@ final class WindowOperator implements Operator {
   /** Packing can move {@code nextWindow} before the watermark, which must not lower this. */
   private long outputTime = Times.UNKNOWN;
 
-  WindowOperator(KeyedSetup setup, Windows.Aligned windows, List<StateSpec> states, Panes panes) {
+  WindowOperator(
+      KeyedSetup setup,
+      Windows.Aligned windows,
+      List<StateSpec> states,
+      Panes panes,
+      Operation.@Nullable EarlyResults<Object, Object, Object> earlyResults) {
     this.current = setup.context().record();
     this.signals = setup.context().signals();
     this.bounds = WindowBounds.createBounds(windows, setup.context().vertex());
@@ -65,6 +72,8 @@ final class WindowOperator implements Operator {
         !(windows instanceof Windows.Sliding) && panes instanceof AccumulatorPanes accumulators
             ? new DrainingFiring(accumulators, functionContext)
             : new MergingFiring(setup, bounds, panes, functionContext);
+    this.early =
+        EarlyFiring.restoreFiring(setup, bounds, earlyResults, tables[0].unpacked, functionContext);
     this.prefetcher = new StatePrefetcher(setup.context(), windows, panes, functionContext);
     findNextWindow();
   }
@@ -84,6 +93,9 @@ final class WindowOperator implements Operator {
     }
     try {
       while (batch.selectGroup()) {
+        if (early != null) {
+          early.recordChanges(batch);
+        }
         panes.storeRecords(port, batch);
         if (batch.getPane() < firstPane) {
           findNextWindow();
@@ -100,12 +112,18 @@ final class WindowOperator implements Operator {
   public void advanceTime(int port, long time) {
     watermarks.advanceTime(port, time);
     prefetcher.advanceWatermark(watermarks.getMinimum(), nextWindow.start(), nextWindow.end());
+    if (early != null) {
+      early.advanceTime(time);
+    }
   }
 
   @Override
   public boolean runPendingWork() {
     if (!isWindowClosed()) {
-      return false;
+      return early != null && fireEarlyResults(early);
+    }
+    if (early != null) {
+      early.closeCursor();
     }
     fireWindows();
     return true;
@@ -127,6 +145,9 @@ final class WindowOperator implements Operator {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     firing.writeSnapshot(snapshot);
+    if (early != null) {
+      early.writeSnapshot(snapshot);
+    }
     if (zoneCheck != null) {
       zoneCheck.writeSnapshot(snapshot, ZONE_SECTION, getOutputTime());
     }
@@ -146,6 +167,25 @@ final class WindowOperator implements Operator {
         findNextWindow();
       }
     } while (++stepCount < STEPS_PER_CALL && isWindowClosed() && !signals.mustYield());
+  }
+
+  /** Returns true if there was any work. */
+  private boolean fireEarlyResults(EarlyFiring early) {
+    int stepCount = 0;
+    while (early.hasDueResults()) {
+      if (tables[0].getFirstPackedStart() >= early.getPaneLimit()) {
+        early.fireNext(getOutputTime());
+      } else {
+        early.closeCursor();
+        if (!unpackEntry(0)) {
+          findNextWindow();
+        }
+      }
+      if (++stepCount == STEPS_PER_CALL || signals.mustYield()) {
+        break;
+      }
+    }
+    return stepCount > 0;
   }
 
   /** Returns a port on which panes of the next window may be packed, or -1. */

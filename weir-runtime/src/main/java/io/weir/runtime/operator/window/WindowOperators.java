@@ -15,7 +15,11 @@ public final class WindowOperators {
     return switch (operation.windows()) {
       case Windows.Aligned aligned ->
           new WindowOperator(
-              setup, aligned, operation.states(), new AccumulatorPanes(setup, aligned, operation));
+              setup,
+              aligned,
+              operation.states(),
+              new AccumulatorPanes(setup, aligned, operation),
+              operation.early());
       case Windows.Session session -> new SessionWindowOperator(setup, session, operation);
     };
   }
@@ -23,12 +27,16 @@ public final class WindowOperators {
   public static Operator createCoGroup(
       KeyedSetup setup, Operation.GroupWindows<Object, Object, Object, Object> operation) {
     return new WindowOperator(
-        setup, operation.windows(), operation.states(), new RecordPanes.Grouped(setup, operation));
+        setup,
+        operation.windows(),
+        operation.states(),
+        new RecordPanes.Grouped(setup, operation),
+        null);
   }
 
   public static Operator createJoin(
       KeyedSetup setup, Operation.JoinWindows<Object, Object, Object> operation) {
     return new WindowOperator(
-        setup, operation.windows(), List.of(), new RecordPanes.Joined(setup, operation));
+        setup, operation.windows(), List.of(), new RecordPanes.Joined(setup, operation), null);
   }
 }

@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Updates and old data: missing evidence is a mismatch](update-evidence.md)
 - [Which updates are exact](updates.md)
+- [Rolling upgrades](rolling-upgrade.md)
 - [Stored jobs that a release refuses](release-upgrade.md)
 
 ## Speed and scale

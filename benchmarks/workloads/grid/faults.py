@@ -15,6 +15,7 @@ from pathlib import Path
 
 from monitor import Monitor, get_epoch_ms, sleep_until
 from records import compute_cores
+from rolling_upgrade import RollingUpgrade
 
 ROOT = Path(__file__).resolve().parents[3]
 FAULT_PATTERN = re.compile(r"(?P<name>(?P<kind>[a-z]+)(:(?P<target>[\w-]+))?(:(?P<seconds>\d+(\.\d+)?))?)@(?P<second>\d+)(?P<close>\+close)?")
@@ -36,10 +37,11 @@ class Injector:
     def __init__(self, arguments, end_ms):
         self.arguments = arguments
         self.end_ms = end_ms
+        self.release_directory = ROOT
         self.monitor = Monitor(arguments.directory, bool(arguments.faults))
 
     def run_weir(self, *arguments):
-        subprocess.run(["taskset", "-c", self.arguments.engine_cpus, ROOT / "bin/weir", *arguments, "--directory", self.arguments.directory / "cluster"],
+        subprocess.run(["taskset", "-c", self.arguments.engine_cpus, self.release_directory / "bin/weir", *arguments, "--directory", self.arguments.directory / "cluster"],
                        stdout=sys.stderr, check=True)
 
     def find_region_worker(self, region_name):
@@ -126,13 +128,17 @@ class Injector:
 
     def inject_restart(self, target, _seconds):
         for node_id in self.find_nodes(target):
+            self.stop_nodes([node_id])
+            self.run_weir("node", "start", "--id", node_id)
+
+    def stop_nodes(self, node_ids):
+        for node_id in node_ids:
             pid, = self.monitor.read_pids(node_id)
             os.kill(pid, signal.SIGTERM)
             # The command line of a process that has ended is empty until its parent reaps it.
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 while Path(f"/proc/{pid}/cmdline").read_bytes():
                     time.sleep(0.05)
-            self.run_weir("node", "start", "--id", node_id)
 
     def inject_drain(self, target, _seconds):
         self.run_weir("worker", "drain", *self.find_nodes(target))
@@ -153,11 +159,17 @@ class Injector:
             archive.writestr("build.txt", str(time.time_ns()))
         self.run_weir("job", "upgrade", "grid", "--jar", jar)
 
+    def inject_release(self, _target, _seconds):
+        RollingUpgrade(self, ROOT).run_steps()
+
+    def record_step(self, name):
+        with open(self.arguments.directory / "faults.txt", "a") as file:
+            print(name, get_epoch_ms(), file=file)
+
     def schedule_fault(self, fault, start_ms):
         time_ms = start_ms + 1000 * int(fault["second"])
         sleep_until(time_ms + ((CLOSE_PHASE_MILLIS - time_ms) % WINDOW_MILLIS if fault["close"] else 0))
-        with open(self.arguments.directory / "faults.txt", "a") as file:
-            print(fault["name"], get_epoch_ms(), file=file)
+        self.record_step(fault["name"])
         getattr(self, f"inject_{fault['kind']}")(fault["target"], float(fault["seconds"] or DEFAULT_SECONDS.get(fault["kind"], 0)))
 
 

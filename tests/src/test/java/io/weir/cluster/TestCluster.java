@@ -104,6 +104,15 @@ final class TestCluster implements AutoCloseable {
         arguments + " --directory " + directory.resolve("cluster"));
   }
 
+  /** Like {@link #runWeir}, with the build whose JARs are in {@code libraryDirectory}. */
+  Result runOtherBuild(Path libraryDirectory, String arguments) throws IOException {
+    return startClass(
+            libraryDirectory + "/*",
+            "io.weir.cli.Main",
+            arguments + " --directory " + directory.resolve("cluster"))
+        .awaitResult();
+  }
+
   Result runWithoutCluster(String arguments) throws IOException {
     return startJava("weir-cli/target/weir-cli.jar", "io.weir.cli.Main", arguments).awaitResult();
   }
@@ -291,6 +300,11 @@ final class TestCluster implements AutoCloseable {
 
   private Command startJava(String jar, String mainClass, String arguments) throws IOException {
     Path jarFile = ROOT.resolve(jar);
+    return startClass(jarFile + ":" + jarFile.resolveSibling("lib") + "/*", mainClass, arguments);
+  }
+
+  private Command startClass(String classPath, String mainClass, String arguments)
+      throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -301,7 +315,7 @@ final class TestCluster implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
-                jarFile + ":" + jarFile.resolveSibling("lib") + "/*",
+                classPath,
                 mainClass));
     Pattern.compile(" +").splitAsStream(arguments).forEach(command::add);
     Path outputFile = Files.createTempFile(directory, "output-", ".log");

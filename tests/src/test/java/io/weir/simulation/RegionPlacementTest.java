@@ -6,6 +6,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
@@ -440,6 +441,7 @@ final class RegionPlacementTest {
                 id,
                 hostLabel,
                 zones.apply(hostLabel),
+                Release.CURRENT,
                 Map.of("tcp", tcpHosts.apply(hostLabel) + ":" + (7000 + workers.size()))),
             SimulatedCluster.COORDINATOR_IDS));
     workers.get(id).heapBytes = heapBytes;

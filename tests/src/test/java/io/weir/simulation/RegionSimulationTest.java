@@ -55,6 +55,11 @@ final class RegionSimulationTest {
     new Simulation(seed, directory, RegionJob::createWithCounters).runWithMoves();
   }
 
+  @SeededTest(seedCount = 30)
+  void keepsPromisesDuringARollingUpgrade(long seed) {
+    new Simulation(seed, directory, RegionJob::createWithCounters).runWithRollingUpgrade();
+  }
+
   private void runUpdates(long seed, CheckedJob.Factory jobFactory) {
     var queue = new EventQueue(seed);
     var cluster = new SimulatedCluster(queue, directory, jobFactory);

@@ -6,6 +6,7 @@ import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.net.NodeAddress;
@@ -47,9 +48,14 @@ final class ScriptedCluster {
   }
 
   ScriptedWorker addWorker(String hostLabel, String zone) {
+    return addWorker(hostLabel, zone, Release.CURRENT);
+  }
+
+  ScriptedWorker addWorker(String hostLabel, String zone, Release release) {
     String id = "worker-" + workers.size();
     var node =
-        new SimulatedNode(queue, nodes, new CreditLedger(queue), id, hostLabel, zone, Map.of());
+        new SimulatedNode(
+            queue, nodes, new CreditLedger(queue), id, hostLabel, zone, release, Map.of());
     workers.add(new ScriptedWorker(node, SimulatedCluster.COORDINATOR_IDS));
     return workers.getLast();
   }

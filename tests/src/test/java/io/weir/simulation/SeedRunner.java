@@ -24,6 +24,7 @@ final class SeedRunner {
               "wait-limit",
               "zones",
               "moves",
+              "upgrade",
               "load",
               "sink-matching" ->
               List.of();
@@ -73,6 +74,11 @@ final class SeedRunner {
               if (selection.isEmpty() || selection.equals("moves")) {
                 eventCount.addAndGet(
                     new Simulation(seed, directory, RegionJob::createWithCounters).runWithMoves());
+              }
+              if (selection.isEmpty() || selection.equals("upgrade")) {
+                eventCount.addAndGet(
+                    new Simulation(seed, directory, RegionJob::createWithCounters)
+                        .runWithRollingUpgrade());
               }
               if (selection.isEmpty() || selection.equals("load")) {
                 LoadScenario.checkSettling(seed);

@@ -7,6 +7,7 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
@@ -42,6 +43,9 @@ final class SimulatedCluster {
 
   /** Text of which a failure's stack trace must contain one, since a fault explains it. */
   final List<String> expectedErrors = new ArrayList<>(List.of("injected"));
+
+  /** The release with which a node starts, if it is not the current one. */
+  final Map<String, Release> releaseById = new TreeMap<>();
 
   /** The entries that the log has committed. */
   int entryCount;
@@ -166,7 +170,12 @@ final class SimulatedCluster {
 
   /** Starts a worker that no other fault affects, and returns its id. */
   String addWorker() {
+    return addWorker(Release.CURRENT);
+  }
+
+  String addWorker(Release release) {
     String id = "added-" + nodes.size();
+    releaseById.put(id, release);
     startNode(id);
     return id;
   }
@@ -182,7 +191,14 @@ final class SimulatedCluster {
     String zone = hasZones ? "zone-" + id.charAt(id.length() - 1) % 3 : NodeAddress.NO_ZONE;
     var node =
         new SimulatedNode(
-            queue, nodes, credits, id, zone + "host-" + random.nextInt(2), zone, Map.of());
+            queue,
+            nodes,
+            credits,
+            id,
+            zone + "host-" + random.nextInt(2),
+            zone,
+            releaseById.getOrDefault(id, Release.CURRENT),
+            Map.of());
     var nodeStore = new NodeStore(store, node);
     List<LogTransportProvider> logProviders =
         List.of(
@@ -272,6 +288,10 @@ final class SimulatedCluster {
       }
     }
     Deployment deployment = record.deployment();
+    List<NodeAddress> members = deployment.placement().workers();
+    if (members.stream().map(NodeAddress::release).distinct().count() > 1) {
+      queue.reportViolation("attempt=" + deployment.attempt() + " mixes releases: " + members);
+    }
     long baseId = deployment.base() == null ? 0 : deployment.base().checkpointId();
     long committedId = commits.getRegion(deployment.job()).getCommittedId();
     if (CheckpointIds.getAttempt(committedId) < deployment.attempt()

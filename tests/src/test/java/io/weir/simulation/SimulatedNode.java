@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import io.weir.protocol.concurrent.CpuTimes;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.net.Link;
 import io.weir.protocol.net.MessageReceiver;
 import io.weir.protocol.net.Network;
@@ -66,7 +67,7 @@ final class SimulatedNode implements Scheduler, Network {
       CreditLedger credits,
       String id,
       String hostLabel) {
-    this(queue, nodesById, credits, id, hostLabel, NodeAddress.NO_ZONE, Map.of());
+    this(queue, nodesById, credits, id, hostLabel, NodeAddress.NO_ZONE, Release.CURRENT, Map.of());
   }
 
   SimulatedNode(
@@ -76,11 +77,13 @@ final class SimulatedNode implements Scheduler, Network {
       String id,
       String hostLabel,
       String zone,
+      Release release,
       Map<String, String> endpoints) {
     this.credits = credits;
     this.queue = queue;
     this.nodesById = nodesById;
-    this.address = new NodeAddress(id, queue.getEventCount() + 1, hostLabel, zone, endpoints);
+    this.address =
+        new NodeAddress(id, queue.getEventCount() + 1, hostLabel, zone, release, endpoints);
     nodesById.put(id, this);
     probeLinks();
   }

@@ -186,6 +186,20 @@ final class Simulation {
         });
   }
 
+  /** Runs a {@link RollingUpgrade} during all faults. */
+  long runWithRollingUpgrade() {
+    if (seed % 4 == 3) {
+      selectCheckpointLog();
+    }
+    return runScenario(
+        () -> {
+          var upgrade = new RollingUpgrade(queue, cluster);
+          upgrade.scheduleSteps();
+          runWithAllFaults();
+          upgrade.checkFinalization();
+        });
+  }
+
   /** Like {@link #runWithCheckpointLog}, with a {@link StoreOutage} before the other faults. */
   long runWithStoreOutage() {
     parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);

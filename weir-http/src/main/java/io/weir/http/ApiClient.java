@@ -209,6 +209,10 @@ public final class ApiClient {
         JsonFormat.MAPPER.treeToValue(getJson("/api/coordinators"), ReplicaStatus[].class));
   }
 
+  public List<WorkerStatus> listWorkers() throws IOException {
+    return List.of(JsonFormat.MAPPER.treeToValue(getJson("/api/workers"), WorkerStatus[].class));
+  }
+
   /** Returns the leader's response as it is, without waiting for an election. */
   Response forwardRequest(String url, String path, byte @Nullable [] body) throws IOException {
     return body == null

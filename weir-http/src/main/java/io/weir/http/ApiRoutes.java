@@ -14,6 +14,7 @@ import io.weir.http.status.JobStatus;
 import io.weir.http.status.TaskStatus;
 import io.weir.http.status.WorkerStatus;
 import io.weir.http.status.ZoneStatus;
+import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
@@ -88,6 +89,9 @@ final class ApiRoutes {
       case "POST /api/workers/drain" -> setDrained(body, true);
       case "POST /api/workers/undrain" -> setDrained(body, false);
       case "GET /api/coordinators" -> Response.createJson(control.listReplicas());
+      case "GET /api/cluster" ->
+          Response.createJson(Map.of("format_version", FormatVersion.getActive()));
+      case "POST /api/cluster/finalize" -> Response.createJson(control.finalizeUpgrade());
       case "GET /api/zones" ->
           Response.createJson(
               ZoneStatus.listZones(control.listReplicas(), listWorkers(control.listJobs())));

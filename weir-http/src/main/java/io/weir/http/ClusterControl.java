@@ -6,6 +6,7 @@ import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -38,6 +39,8 @@ public interface ClusterControl {
   Map<NodeAddress, Exclusion> listExclusions();
 
   List<ReplicaStatus> listReplicas();
+
+  Release finalizeUpgrade();
 
   PlannedJob submitJob(JobSpec spec);
 

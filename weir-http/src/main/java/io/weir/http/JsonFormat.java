@@ -9,8 +9,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 
 /** The JSON of the HTTP API and the command line. */
 public final class JsonFormat {
+  /** Skips unknown fields, which a coordinator of a later release may add. */
   public static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      new ObjectMapper()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   /** Refuses what the defaults would coerce or ignore, such as an empty string for a number. */
   static final ObjectMapper REQUEST_MAPPER =

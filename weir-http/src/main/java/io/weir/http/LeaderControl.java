@@ -9,6 +9,8 @@ import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.FormatVersion;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -29,6 +31,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs operations in a coordinator's mailbox and waits for them. */
@@ -98,6 +101,7 @@ public final class LeaderControl implements ClusterControl {
       SavepointLocations.checkUnmanaged(savepointLocation, storeLocation);
     }
     try (ObjectStore source = SavepointLocations.openLocation(savepointLocation, false)) {
+      checkFormatVersion(source);
       boolean pinned = !source.listObjects(PinnedCheckpoints.OBJECT_NAME, "").isEmpty();
       if (pinned && linkPrefix != null) {
         throw new RefusalException(
@@ -160,6 +164,19 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
+  public Release finalizeUpgrade() {
+    Map<String, Release> releases =
+        listReplicas().stream()
+            .collect(
+                Collectors.toMap(
+                    ReplicaStatus::id,
+                    replica -> replica.responsive() ? replica.release() : Release.UNKNOWN));
+    Release release = callLeader(leader -> leader.finalizeUpgrade(releases));
+    FormatVersion.raiseActive(release.formatVersion());
+    return release;
+  }
+
+  @Override
   public boolean setDrained(Set<String> workerIds, boolean drained) {
     return queryLeader(leader -> leader.setDrained(workerIds, drained));
   }
@@ -189,6 +206,16 @@ public final class LeaderControl implements ClusterControl {
   @Override
   public boolean cancelJob(String jobId, boolean allowDroppedOutput) {
     return callLeader(leader -> leader.cancelJob(jobId, allowDroppedOutput));
+  }
+
+  /** The state of a later version would end the way back of an upgrade unnoticed. */
+  private static void checkFormatVersion(ObjectStore savepoint) throws IOException {
+    int version = Savepoint.readFormatVersion(savepoint);
+    if (!FormatVersion.isActive(version)) {
+      throw new RefusalException(
+          "the savepoint has formatVersion=%d, and the cluster has formatVersion=%d: upgrade the cluster, and run `weir cluster finalize`"
+              .formatted(version, FormatVersion.getActive()));
+    }
   }
 
   private ObjectStore openTarget(String location) {

@@ -6,6 +6,7 @@ import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
@@ -150,5 +151,10 @@ final class FakeControl implements ClusterControl {
   @Override
   public boolean cancelJob(String jobId, boolean allowDroppedOutput) {
     return true;
+  }
+
+  @Override
+  public Release finalizeUpgrade() {
+    return Release.CURRENT;
   }
 }

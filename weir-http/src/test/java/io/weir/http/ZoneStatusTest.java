@@ -48,7 +48,18 @@ final class ZoneStatusTest {
 
   private static WorkerStatus createWorker(String node, double busyThreads) {
     return new WorkerStatus(
-        "id", "host", getZone(node), isUp(node), Exclusion.NONE, 1, 4, busyThreads, 0, 0, 0);
+        "id",
+        "host",
+        getZone(node),
+        Release.CURRENT,
+        isUp(node),
+        Exclusion.NONE,
+        1,
+        4,
+        busyThreads,
+        0,
+        0,
+        0);
   }
 
   private static String getZone(String node) {

@@ -2,37 +2,19 @@ package io.weir.cli.cluster;
 
 import io.weir.http.ApiClient;
 import io.weir.http.JsonFormat;
-import io.weir.http.status.WorkerStatus;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Commands on a whole cluster on this machine. */
+/** Commands on a whole cluster. */
 @Command(
     name = "cluster",
-    description = "Start, inspect and stop a cluster of processes on this machine.")
+    description = "Start and stop a cluster on this machine, and inspect or finalize any cluster.")
 public final class ClusterCommand {
-  /** One row of the status. */
-  record NodeStatus(
-      String id,
-      String role,
-      @Nullable Long pid,
-      boolean alive,
-      boolean leader,
-      long taskCount,
-      int rolledBackTaskCount,
-      long storeReadBytes,
-      String dataDirectory,
-      @Nullable String zone,
-      @Nullable String httpUrl) {}
-
   @Command(
       name = "start",
       description =
@@ -84,49 +66,32 @@ public final class ClusterCommand {
             + settings.workers());
   }
 
-  @Command(name = "status", description = "List the nodes.")
+  @Command(name = "status", description = "List the nodes and their releases.")
   void printStatus(
-      @Mixin DirectoryOption directory,
+      @Mixin ClusterTarget target,
       @Option(names = "--json", description = "Print JSON.") boolean json)
       throws IOException {
-    LocalCluster cluster = directory.openCluster();
-    Optional<ApiClient.LeaderStatus> leader = cluster.findLeader();
-    Map<String, WorkerStatus> workers =
-        leader.stream()
-            .flatMap(status -> status.workers().stream())
-            .collect(Collectors.toMap(WorkerStatus::id, worker -> worker));
-    List<NodeStatus> nodes =
-        cluster.listNodes().stream()
-            .map(
-                node -> {
-                  Optional<WorkerStatus> worker = Optional.ofNullable(workers.get(node.id()));
-                  return new NodeStatus(
-                      node.id(),
-                      node.role(),
-                      node.readPid(),
-                      node.findProcess().isPresent(),
-                      leader.filter(status -> status.url().equals(node.getHttpUrl())).isPresent(),
-                      worker.map(WorkerStatus::taskCount).orElse(0),
-                      worker.map(WorkerStatus::rolledBackTaskCount).orElse(0),
-                      worker.map(WorkerStatus::storeReadBytes).orElse(0L),
-                      node.getDataDirectory().toString(),
-                      node.zone(),
-                      node.getHttpUrl());
-                })
-            .toList();
-    if (json) {
-      System.out.println(JsonFormat.MAPPER.writeValueAsString(Map.of("nodes", nodes)));
-      return;
-    }
-    System.out.printf("%-16s %-8s %-8s %s%n", "ID", "PID", "STATE", "TASKS");
-    nodes.forEach(
-        node ->
-            System.out.printf(
-                "%-16s %-8s %-8s %d%n",
-                node.id(),
-                node.pid(),
-                !node.alive() ? "stopped" : node.leader() ? "leader" : "running",
-                node.taskCount()));
+    ApiClient client = target.createClient();
+    ClusterStatus status =
+        target.directory == null
+            ? ClusterStatus.fetchRemote(client)
+            : ClusterStatus.fetchLocal(LocalCluster.openCluster(target.directory));
+    System.out.print(
+        json ? JsonFormat.MAPPER.writeValueAsString(status) + "\n" : status.formatText());
+  }
+
+  @Command(
+      name = "finalize",
+      description =
+          "End a rolling upgrade: write the formats of the nodes' release from now on. Releases with earlier formats can then no longer run this cluster.")
+  void finalizeUpgrade(@Mixin ClusterTarget target) throws IOException {
+    Release release =
+        JsonFormat.MAPPER.treeToValue(
+            target.createClient().postBody("/api/cluster/finalize", new byte[0], true),
+            Release.class);
+    System.out.println(
+        "the cluster is finalized at release=%s with formatVersion=%d"
+            .formatted(release.name(), release.formatVersion()));
   }
 
   @Command(name = "stop", description = "Stop all nodes. Jobs resume at the next start.")

@@ -1,5 +1,6 @@
 package io.weir.cli.cluster;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.weir.api.store.ObjectStore;
 import io.weir.cli.process.MemoryPlan;
 import io.weir.coordinator.membership.ClusterIdentity;
@@ -71,8 +72,10 @@ public final class LocalCluster {
     }
     return new LocalCluster(
         directory.toRealPath(),
-        JsonFormat.MAPPER.readValue(
-            directory.resolve("cluster.json").toFile(), ClusterSettings.class));
+        JsonFormat.MAPPER
+            .readerFor(ClusterSettings.class)
+            .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .readValue(directory.resolve("cluster.json").toFile()));
   }
 
   /**

@@ -1,11 +1,17 @@
 package io.weir.cli.cluster;
 
+import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.http.ApiClient;
 import io.weir.http.Polling;
+import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.FormatVersion;
+import io.weir.protocol.format.Release;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,19 +30,12 @@ public final class NodeCommand {
         paramLabel = "ID",
         description = "An id from cluster status.")
     String id;
-
-    LocalNode findNode(LocalCluster cluster) {
-      return cluster.listNodes().stream()
-          .filter(candidate -> candidate.id().equals(id))
-          .findFirst()
-          .orElseThrow(() -> new IllegalArgumentException("the cluster has no node with id=" + id));
-    }
   }
 
   @Command(name = "start", description = "Start a stopped node, and return once its process is up.")
   void startNode(@Mixin DirectoryOption directory, @Mixin NodeOption selection) throws IOException {
     LocalCluster cluster = directory.openCluster();
-    LocalNode node = selection.findNode(cluster);
+    LocalNode node = findNode(cluster, selection.id);
     try (var _ = LocalCluster.lockDirectory(directory.path)) {
       if (node.findProcess().isPresent()) {
         System.out.println(node.id() + " is already running");
@@ -54,22 +53,91 @@ public final class NodeCommand {
   void replaceNode(@Mixin DirectoryOption directory, @Mixin NodeOption selection)
       throws IOException {
     LocalCluster cluster = directory.openCluster();
-    LocalNode node = selection.findNode(cluster);
+    LocalNode node = findNode(cluster, selection.id);
     try (var _ = LocalCluster.lockDirectory(directory.path)) {
       cluster.stopNodes(List.of(node));
       FileUtils.deleteDirectory(node.getDataDirectory().toFile());
       cluster.startNodes(List.of(node), () -> true);
     }
     if (node.getHttpUrl() != null) {
-      ApiClient client = cluster.createClient();
-      Polling.waitUntil(
-          CATCH_UP_TIMEOUT,
-          node.id() + " runs but has not caught up: start the other coordinators",
-          () ->
-              client.findLeaderUrl().isPresent()
-                  && client.listReplicas().stream()
-                      .anyMatch(replica -> replica.id().equals(node.id()) && replica.caughtUp()));
+      waitForReplicas(
+          cluster.createClient(),
+          node.id()::equals,
+          node.id() + " runs but has not caught up: start the other coordinators");
     }
     System.out.println(node.id() + " has been replaced");
+  }
+
+  @Command(
+      name = "restart",
+      description =
+          "Restart nodes one by one with this release and the directory's secrets, while the jobs run. A worker is drained first.")
+  void restartNodes(
+      @Mixin DirectoryOption directory,
+      @Option(names = "--id", split = ",", paramLabel = "ID", description = "Default: all nodes.")
+          @Nullable List<String> ids)
+      throws IOException {
+    LocalCluster cluster = directory.openCluster();
+    List<LocalNode> nodes =
+        ids == null ? cluster.listNodes() : ids.stream().map(id -> findNode(cluster, id)).toList();
+    ApiClient client = cluster.createClient();
+    try (var _ = LocalCluster.lockDirectory(directory.path)) {
+      // A node that this release cannot start must not be stopped.
+      FormatVersion.checkSupported(
+          Release.CURRENT, client.getJson("/api/cluster").path("format_version").asInt());
+      for (LocalNode node : nodes) {
+        if (node.getHttpUrl() == null) {
+          restartWorker(cluster, client, node);
+        } else {
+          restartCoordinator(cluster, client, node);
+        }
+        System.out.println(node.id() + " has restarted");
+      }
+    }
+  }
+
+  private static void restartCoordinator(LocalCluster cluster, ApiClient client, LocalNode node)
+      throws IOException {
+    waitForReplicas(
+        client,
+        id -> !id.equals(node.id()),
+        node.id() + " is not restarted, since another coordinator is down or behind");
+    cluster.stopNodes(List.of(node));
+    cluster.startNodes(List.of(node), () -> true);
+    waitForReplicas(client, node.id()::equals, node.id() + " runs but has not caught up");
+  }
+
+  private static void restartWorker(LocalCluster cluster, ApiClient client, LocalNode node)
+      throws IOException {
+    if (cluster.settings.workers() > 1 && node.findProcess().isPresent()) {
+      client.setDrained(List.of(node.id()), true);
+    }
+    cluster.stopNodes(List.of(node));
+    cluster.startNodes(
+        List.of(node),
+        () ->
+            client.listWorkers().stream()
+                .filter(worker -> worker.id().equals(node.id()))
+                .anyMatch(
+                    worker -> worker.available() || worker.exclusion() == Exclusion.OTHER_RELEASE));
+  }
+
+  private static void waitForReplicas(
+      ApiClient client, Predicate<String> idFilter, String timeoutMessage) throws IOException {
+    Polling.waitUntil(
+        CATCH_UP_TIMEOUT,
+        timeoutMessage,
+        () ->
+            client.findLeaderUrl().isPresent()
+                && client.listReplicas().stream()
+                    .filter(replica -> idFilter.test(replica.id()))
+                    .allMatch(ReplicaStatus::caughtUp));
+  }
+
+  private static LocalNode findNode(LocalCluster cluster, String id) {
+    return cluster.listNodes().stream()
+        .filter(candidate -> candidate.id().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cluster has no node with id=" + id));
   }
 }

@@ -2,6 +2,7 @@ package io.weir.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.api.connector.StartPosition;
+import io.weir.cli.cluster.ClusterTarget;
 import io.weir.http.ApiClient;
 import io.weir.http.JobRequest;
 import io.weir.http.JsonFormat;

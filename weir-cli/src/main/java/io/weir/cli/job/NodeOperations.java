@@ -1,6 +1,7 @@
 package io.weir.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.weir.cli.cluster.ClusterTarget;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.http.JsonFormat;
 import io.weir.http.status.WorkerStatus;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.api.Job;
 import io.weir.api.io.ContextClassLoader;
 import io.weir.api.store.ObjectStore;
+import io.weir.cli.cluster.ClusterTarget;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.http.ApiClient;
 import io.weir.http.JsonFormat;

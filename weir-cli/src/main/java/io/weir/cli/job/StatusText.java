@@ -102,7 +102,7 @@ final class StatusText {
 
   static String formatWorkers(List<WorkerStatus> workers) {
     return formatTable(
-        List.of("ID", "HOST", "STATE", "TASKS", "BUSY THREADS", "STATE BYTES", "ZONE"),
+        List.of("ID", "HOST", "STATE", "TASKS", "BUSY THREADS", "STATE BYTES", "RELEASE", "ZONE"),
         workers.stream()
             .map(
                 worker ->
@@ -115,12 +115,13 @@ final class StatusText {
                         Integer.toString(worker.taskCount()),
                         Double.toString(worker.busyThreads()),
                         formatBytes((double) worker.stateBytes()),
+                        worker.release().name(),
                         worker.zone())));
   }
 
   static String formatReplicas(List<ReplicaStatus> replicas) {
     return formatTable(
-        List.of("ID", "STATE", "ZONE"),
+        List.of("ID", "STATE", "RELEASE", "ZONE"),
         replicas.stream()
             .map(
                 replica ->
@@ -131,6 +132,7 @@ final class StatusText {
                             : replica.caughtUp()
                                 ? "FOLLOWER"
                                 : replica.responsive() ? "BEHIND" : "UNAVAILABLE",
+                        replica.release().name(),
                         replica.zone())));
   }
 

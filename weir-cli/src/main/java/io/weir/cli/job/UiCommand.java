@@ -1,5 +1,6 @@
 package io.weir.cli.job;
 
+import io.weir.cli.cluster.ClusterTarget;
 import io.weir.http.ApiClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;

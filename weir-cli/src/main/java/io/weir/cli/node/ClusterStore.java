@@ -2,6 +2,7 @@ package io.weir.cli.node;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.membership.ClusterIdentity;
+import io.weir.coordinator.state.ClusterFormat;
 import io.weir.network.ClusterSecret;
 import io.weir.store.DirectoryStore;
 import io.weir.store.VerifiedStore;
@@ -40,7 +41,7 @@ record ClusterStore(VerifiedStore store, ClusterIdentity identity) {
       String reason = "the store is not mounted, or no coordinator has started on it yet";
       try {
         Optional<byte[]> bytes = ClusterIdentity.readBytes(store);
-        if (bytes.isPresent()) {
+        if (bytes.isPresent() && ClusterFormat.adoptVersion(store)) {
           return bindStore(store, bytes.get());
         }
       } catch (IOException exception) {
@@ -51,6 +52,13 @@ record ClusterStore(VerifiedStore store, ClusterIdentity identity) {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** Fails once the store belongs to another cluster, or to a release that this node lacks. */
+  static void verifyStore(VerifiedStore store) throws IOException {
+    store.verifyIdentity();
+    // The verified store would read the identity again for the absent object.
+    ClusterFormat.refreshVersion(store.unwrapStore());
   }
 
   /** Returns the secret for connections between nodes, which only those of one store share. */

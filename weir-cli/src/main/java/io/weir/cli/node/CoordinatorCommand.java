@@ -127,7 +127,7 @@ public final class CoordinatorCommand {
             System::nanoTime,
             _ -> membership.answerChallenge(store),
             verified -> {
-              verified.verifyIdentity();
+              ClusterStore.verifyStore(verified);
               // The verified store would read the identity again for the absent challenge.
               membership.renewRegistration(store);
             }));

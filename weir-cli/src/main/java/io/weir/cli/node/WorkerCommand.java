@@ -22,7 +22,6 @@ import io.weir.runtime.worker.WorkerRuntime;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.store.ObjectStores;
 import io.weir.store.PrivateFiles;
-import io.weir.store.VerifiedStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -108,7 +107,7 @@ public final class WorkerCommand {
               .startServer(httpAddress, tlsContext);
     }
     ClusterStore clusterStore = ClusterStore.waitForIdentity(ObjectStores.openStore(options.store));
-    clusterStore.startMonitor(STORE_CHECK_INTERVAL, VerifiedStore::verifyIdentity);
+    clusterStore.startMonitor(STORE_CHECK_INTERVAL, ClusterStore::verifyStore);
     ObjectStore store = clusterStore.store();
     var scheduler = new ThreadScheduler(options.id, threadCount);
     var network =

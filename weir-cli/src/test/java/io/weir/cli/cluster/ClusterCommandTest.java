@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,8 @@ class ClusterCommandTest {
     startCluster("a", " --store " + store).requireSuccess();
     Files.createDirectories(copy.resolve("coordinator"));
     Files.copy(store.resolve("coordinator/cluster"), copy.resolve("coordinator/cluster"));
+    PathUtils.copyDirectory(
+        store.resolve("coordinator/formats"), copy.resolve("coordinator/formats"));
     Path settingsFile = directory.resolve("a/cluster.json");
     String settings = Files.readString(settingsFile);
 

@@ -69,7 +69,7 @@ public final class WorkerDraining {
             .toList();
     if (drained
         && !pending.isEmpty()
-        && workers.listAvailable().stream()
+        && workers.listHealthy().stream()
             .allMatch(
                 worker ->
                     workerIds.contains(worker.address.id())

@@ -3,6 +3,7 @@ package io.weir.coordinator.health;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
@@ -117,6 +118,7 @@ public final class WorkerTable {
   private final KeepaliveTable keepalives = new KeepaliveTable(this);
   private final AbsenceHistory absences = new AbsenceHistory();
   private final Scheduler scheduler;
+  private final Release localRelease;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
 
   /** The process of each id that has sent the last heartbeat, also if it has ended. */
@@ -129,7 +131,8 @@ public final class WorkerTable {
   /** The consecutive rounds of the {@link StoreProber} in which no worker has reached the store. */
   int unansweredRoundCount;
 
-  public WorkerTable(Scheduler scheduler) {
+  public WorkerTable(Scheduler scheduler, Release localRelease) {
+    this.localRelease = localRelease;
     this.scheduler = scheduler;
     this.startMillis = getMillis();
   }
@@ -216,8 +219,27 @@ public final class WorkerTable {
         workers.values().stream().filter(this::isResponsive).filter(this::isReachable).count();
   }
 
-  /** Returns the workers that can take tasks, by host label and id. */
+  /** Returns the workers that can take tasks, by host label and id. All have one release. */
   public List<Worker> listAvailable() {
+    return ReleaseSelector.selectWorkers(listHealthy(), localRelease);
+  }
+
+  /** Returns the workers that could join {@code deployment}, also if its release is being left. */
+  public List<NodeAddress> listCompatible(Deployment deployment) {
+    Release release = deployment.placement().workers().getFirst().release();
+    return ReleaseSelector.filterByRelease(listHealthy(), release).stream()
+        .map(worker -> worker.address)
+        .toList();
+  }
+
+  /** Returns the release of the available workers, or this replica's if there is none. */
+  public Release findAvailableRelease() {
+    List<Worker> available = listAvailable();
+    return available.isEmpty() ? localRelease : available.getFirst().address.release();
+  }
+
+  /** Like {@link #listAvailable}, with the workers of all releases. */
+  List<Worker> listHealthy() {
     List<Worker> reachable =
         listResponsive().stream()
             .filter(

@@ -49,7 +49,7 @@ public final class Coordinator {
   public Coordinator(Services services) {
     this.services = services;
     mailbox = new Mailbox(services.scheduler()::executeAction);
-    workers = new WorkerTable(services.scheduler());
+    workers = new WorkerTable(services.scheduler(), services.network().getLocalAddress().release());
     links = new WorkerLinks(services.network());
     var logProber =
         new LogProber(services.scheduler(), services.state(), services.store(), mailbox);

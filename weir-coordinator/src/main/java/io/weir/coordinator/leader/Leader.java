@@ -26,6 +26,7 @@ import io.weir.coordinator.region.HaltRequest;
 import io.weir.coordinator.region.RecordBuilder;
 import io.weir.coordinator.region.RegionSupervisor;
 import io.weir.coordinator.savepoint.Savepoints;
+import io.weir.coordinator.state.ClusterFormat;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
@@ -37,6 +38,7 @@ import io.weir.coordinator.update.ReleaseUpgrade;
 import io.weir.coordinator.update.UpdateFactory;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
@@ -44,9 +46,11 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Savepoint;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.update.PreviousCode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -142,11 +146,33 @@ public final class Leader {
 
   /** Returns the responsive workers that get no tasks. */
   public Map<NodeAddress, Exclusion> listExclusions() {
-    return workers.listResponsive().stream()
-        .filter(worker -> worker.getHeartbeat().exclusion() != Exclusion.NONE)
-        .collect(
-            Collectors.toMap(
-                worker -> worker.address, worker -> worker.getHeartbeat().exclusion()));
+    var exclusions = new HashMap<NodeAddress, Exclusion>();
+    Release release = workers.findAvailableRelease();
+    for (WorkerTable.Worker worker : workers.listResponsive()) {
+      if (worker.getHeartbeat().exclusion() != Exclusion.NONE) {
+        exclusions.put(worker.address, worker.getHeartbeat().exclusion());
+      } else if (!worker.address.release().equals(release)) {
+        exclusions.put(worker.address, Exclusion.OTHER_RELEASE);
+      }
+    }
+    return exclusions;
+  }
+
+  /**
+   * Raises the cluster's format version to that of the release which all nodes run, and returns
+   * that release. An earlier one that this check misses ends itself, or cannot start.
+   *
+   * @param replicaReleases by id, {@link Release#UNKNOWN} for a replica that does not answer
+   */
+  public CompletableFuture<Release> finalizeUpgrade(Map<String, Release> replicaReleases) {
+    var releases = new TreeMap<>(replicaReleases);
+    workers
+        .listResponsive()
+        .forEach(worker -> releases.put(worker.address.id(), worker.address.release()));
+    Release release = UpgradeCheck.getCommonRelease(releases);
+    return period
+        .runInStore(() -> ClusterFormat.raiseVersion(store.getObjectStore(), release))
+        .thenApply(_ -> release);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.raft.LogWitness;
 import io.weir.coordinator.state.AdoptedRecords;
+import io.weir.coordinator.state.ClusterFormat;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -54,6 +55,7 @@ public record ClusterIdentity(String clusterId, List<String> replicaIds) {
    */
   public static void adoptStore(ObjectStore store, Collection<String> replicaIds, Sleeper sleeper)
       throws IOException, InterruptedException {
+    var _ = ClusterFormat.adoptVersion(store);
     checkConditionalWrites(store);
     List<String> formerIds = ReplicaRegistry.listReplicaIds(store);
     ReplicaRegistry.checkStopped(store, formerIds, sleeper);

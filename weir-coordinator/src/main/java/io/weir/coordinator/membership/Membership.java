@@ -3,6 +3,8 @@ package io.weir.coordinator.membership;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.raft.LogWitness;
 import io.weir.coordinator.raft.RatisLog;
+import io.weir.coordinator.state.ClusterFormat;
+import io.weir.protocol.format.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -67,6 +69,7 @@ public final class Membership {
    * the reason why this one must not use {@code store}.
    */
   public byte[] joinCluster(ObjectStore store) throws IOException, InterruptedException {
+    boolean hasFormatVersion = ClusterFormat.adoptVersion(store);
     Optional<ClusterIdentity> local = readLocalIdentity();
     if (ClusterIdentity.readBytes(store).isEmpty()) {
       if (local.isPresent()) {
@@ -90,6 +93,9 @@ public final class Membership {
     checkRegistration(store, local.isPresent());
     // Also an equal registration is written, so that an earlier release refuses its format version.
     ReplicaRegistry.writeRegistration(store, settings.replicaId(), registration);
+    if (!hasFormatVersion) {
+      ClusterFormat.raiseVersion(store, Release.CURRENT);
+    }
     if (local.isEmpty()) {
       Files.write(
           getIdentityFile(),

@@ -4,6 +4,7 @@ import io.weir.coordinator.health.WorkerDraining;
 import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.NodeAddress;
@@ -87,13 +88,14 @@ public final class MigrationPolicy {
   }
 
   /**
-   * Returns true if a member is drained, slow or starved, and another worker can take its tasks.
+   * Returns true if a member is drained, slow, starved or of another release, and another worker
+   * can take its tasks.
    */
   public boolean hasExcludedMember() {
     if (isSmallSiblingCatchingUp()) {
       return false;
     }
-    if (controller.getDecision() instanceof Move.LeaveStarved) {
+    if (controller.getDecision() instanceof Move.LeaveStarved || mustChangeRelease()) {
       return true;
     }
     List<WorkerTable.Worker> excluded =
@@ -139,6 +141,21 @@ public final class MigrationPolicy {
   /** Returns true if a coming rebalancing can add a worker. */
   public boolean hasJoiningWorker() {
     return !RegionPlacer.isSmall(deployment) && canUseMoreWorkers(workers.listAvailable());
+  }
+
+  /**
+   * Small regions go first, since the placement of the others depends on theirs. A new attempt has
+   * no checkpoint yet that its successor could prepare.
+   */
+  private boolean mustChangeRelease() {
+    Release release = workers.findAvailableRelease();
+    return !members.getFirst().release().equals(release)
+        && getAttemptMillis() > CATCH_UP_MILLIS
+        && new HashSet<>(workers.listCompatible(deployment)).containsAll(members)
+        && (RegionPlacer.isSmall(deployment)
+            || placer.listSmallSiblings(deployment.job()).stream()
+                .flatMap(sibling -> sibling.placement().workers().stream())
+                .allMatch(worker -> worker.release().equals(release)));
   }
 
   private boolean isSmallSiblingCatchingUp() {

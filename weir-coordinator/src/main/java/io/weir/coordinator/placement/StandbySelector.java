@@ -44,7 +44,7 @@ public final class StandbySelector {
   public Map<NodeAddress, NodeAddress> selectStandbys(
       Map<NodeAddress, NodeAddress> current, Set<NodeAddress> failed) {
     List<NodeAddress> members = deployment.placement().workers();
-    var unused = new ArrayList<>(workers.listAvailableAddresses());
+    var unused = new ArrayList<>(workers.listCompatible(deployment));
     unused.removeAll(members);
     unused.removeAll(placer.listAvoided(deployment.job()));
     unused.removeIf(

@@ -109,8 +109,8 @@ final class Attempt {
   }
 
   /**
-   * Returns true if the tasks must leave an excluded member now. Those of a drained one, which is
-   * healthy, stay until their next workers are prepared.
+   * Returns true if the tasks must leave an excluded member now. Those of a healthy one, which is
+   * drained or has another release, stay until their next workers are prepared.
    */
   boolean prepareEvacuation() {
     return migration.hasExcludedMember() && (hasUnhealthyMember() || moves.prepareMove(false));
@@ -133,7 +133,7 @@ final class Attempt {
 
   private boolean hasUnhealthyMember() {
     var unavailable = new HashSet<>(deployment.placement().workers());
-    workers.listAvailableAddresses().forEach(unavailable::remove);
+    workers.listCompatible(deployment).forEach(unavailable::remove);
     return unavailable.stream()
         .map(workers::getWorker)
         .anyMatch(

@@ -7,6 +7,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,7 @@ final class MoveController {
       return pending.placement();
     }
     return hasSameTasks(RegionChange.keepDeployment(deployment), target)
-        ? standbys.findFailoverPlacement(listUsableWorkers())
+        ? standbys.findFailoverPlacement(omitAvoided(workers.listCompatible(deployment)))
         : null;
   }
 
@@ -111,7 +112,11 @@ final class MoveController {
   }
 
   private Set<NodeAddress> listUsableWorkers() {
-    var usable = new HashSet<>(workers.listAvailableAddresses());
+    return omitAvoided(workers.listAvailableAddresses());
+  }
+
+  private Set<NodeAddress> omitAvoided(List<NodeAddress> candidates) {
+    var usable = new HashSet<>(candidates);
     usable.removeAll(placer.listAvoided(deployment.job()));
     return usable;
   }

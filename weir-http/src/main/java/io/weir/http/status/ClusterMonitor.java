@@ -81,6 +81,7 @@ public final class ClusterMonitor {
                   address.id(),
                   address.hostLabel(),
                   address.zone(),
+                  address.release(),
                   available.containsKey(address),
                   exclusions.getOrDefault(address, Exclusion.NONE),
                   tasks.size(),

@@ -1,6 +1,7 @@
 package io.weir.http.status;
 
 import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
 
 /**
  * One worker and its tasks in all running jobs.
@@ -16,6 +17,7 @@ public record WorkerStatus(
     String id,
     String hostLabel,
     String zone,
+    Release release,
     boolean available,
     Exclusion exclusion,
     int taskCount,

@@ -8,5 +8,7 @@ public enum Exclusion {
   /** By an operator, until the operator or a restart of the process ends it. */
   DRAINED,
   /** By the leader, for a limited time. The worker is still used if no other is available. */
-  SLOW
+  SLOW,
+  /** The regions run on another release. Only the leader's status has this value. */
+  OTHER_RELEASE
 }

@@ -75,6 +75,11 @@ public record Savepoint(
     return StoredFormat.decodeValue(Savepoint.class, store.readObject(OBJECT_NAME));
   }
 
+  /** Returns the version in which {@code store} has a savepoint, or 0 if it has none. */
+  public static int readFormatVersion(ObjectStore store) throws IOException {
+    return existsIn(store) ? StoredFormat.getVersion(store.readObject(OBJECT_NAME)) : 0;
+  }
+
   /** Returns the descriptions of all regions by name. */
   public static Map<String, Savepoint> readRegions(ObjectStore store) throws IOException {
     Savepoint main = readFrom(store);

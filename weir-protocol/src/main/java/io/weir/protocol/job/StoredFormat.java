@@ -32,7 +32,11 @@ public final class StoredFormat {
   }
 
   public static boolean isVersion1(byte[] bytes) {
-    return bytes.length > 0 && bytes[0] == 1;
+    return getVersion(bytes) == 1;
+  }
+
+  static int getVersion(byte[] bytes) {
+    return bytes.length == 0 ? 0 : bytes[0];
   }
 
   /** Throws an IllegalStateException for another version or for damaged {@code bytes}. */

@@ -1,6 +1,5 @@
-package io.weir.cli.job;
+package io.weir.cli.cluster;
 
-import io.weir.cli.cluster.LocalCluster;
 import io.weir.http.ApiClient;
 import io.weir.network.ClusterSecret;
 import io.weir.network.tls.ClusterKeyStore;
@@ -11,8 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The cluster that a job command addresses. */
-final class ClusterTarget {
+/** The cluster that a command addresses. */
+public final class ClusterTarget {
   @Option(
       names = "--directory",
       paramLabel = "D",
@@ -35,7 +34,7 @@ final class ClusterTarget {
       description = "That cluster's key store, if it uses TLS.")
   @Nullable Path tlsKeyStore;
 
-  ApiClient createClient() throws IOException {
+  public ApiClient createClient() throws IOException {
     if (directory != null && coordinators == null) {
       return LocalCluster.openCluster(directory).createClient();
     }

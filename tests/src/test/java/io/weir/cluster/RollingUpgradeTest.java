@@ -1,0 +1,133 @@
+package io.weir.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.weir.http.Polling;
+import io.weir.protocol.format.FormatVersion;
+import io.weir.protocol.format.Release;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operations/upgrade.md to the build of tests/build-next-release, under load. */
+@Tag("process")
+final class RollingUpgradeTest {
+  private static final String CURRENT = Release.CURRENT.name();
+  private static final String NEXT = CURRENT + ".next";
+  private static final int VERSION = FormatVersion.getLatest();
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private CounterLoad load;
+
+  @BeforeEach
+  void startJob() throws IOException {
+    var builder =
+        new ProcessBuilder(
+                TestCluster.ROOT.resolve("tests/build-next-release").toString(),
+                directory.resolve("next").toString())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("build.log").toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    var build = new TestCluster.Command(builder.start(), directory.resolve("build.log"));
+    cluster = new TestCluster(directory);
+    cluster.startCluster(2, 2);
+    load = new CounterLoad(cluster.bootstrapServers, "counts");
+    cluster
+        .runWeir(
+            "job submit --name counter --param bootstrap-servers=%s %s"
+                .formatted(
+                    cluster.bootstrapServers,
+                    CounterJob.writeJar(CounterJob.Original.class, directory)))
+        .requireSuccess();
+    build.awaitResult().requireSuccess();
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    load.close();
+    cluster.close();
+  }
+
+  @Test
+  void upgradesWithAWayBackUntilItIsFinalized() throws IOException {
+    runNext("node restart --id coordinator-1,coordinator-2,coordinator-3").requireSuccess();
+    runNext("cluster start --workers 4").requireSuccess();
+    waitForTasksOn(NEXT);
+    assertThat(cluster.runWeir("cluster status").output()).contains(NEXT, "is not finalized");
+    assertRefusal(
+        runNext("cluster finalize"), "release=" + CURRENT + " with", "worker-1, worker-2");
+
+    killNode(cluster.findNode("worker-3"));
+    cluster.waitForCommit("counter");
+    waitForTasksOn(NEXT);
+    returnToCurrentRelease();
+
+    cluster.runWeir("cluster start --workers 2").requireSuccess();
+    runNext("node restart").requireSuccess();
+    assertThat(createSavepoint("before")).isEqualTo(VERSION);
+    runNext("cluster finalize").requireSuccess();
+    assertThat(createSavepoint("after")).isEqualTo(VERSION + 1);
+    checkRefusalOfCurrentRelease();
+
+    cluster.waitForCommit("counter");
+    load.close();
+    assertThat(load.verifyOutput("counts").values()).containsOnly(1L);
+  }
+
+  /** The current release then leads, and runs the job from what the next one has written. */
+  private void returnToCurrentRelease() throws IOException {
+    cluster.runWeir("node restart --id coordinator-1,coordinator-2,coordinator-3").requireSuccess();
+    waitForTasksOn(CURRENT);
+    cluster.waitForCommit("counter");
+  }
+
+  private void checkRefusalOfCurrentRelease() throws IOException {
+    String refusal = "the cluster has been finalized at formatVersion=" + (VERSION + 1);
+    assertRefusal(cluster.runWeir("node restart"), refusal);
+    for (JsonNode node : List.of(cluster.findLeader(), cluster.findNode("worker-1"))) {
+      killNode(node);
+      String command = "node start --id " + node.path("id").asText();
+      assertRefusal(cluster.runWeir(command), refusal, "release=" + CURRENT);
+      runNext(command).requireSuccess();
+    }
+  }
+
+  private void waitForTasksOn(String release) throws IOException {
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "the tasks are not on release=" + release,
+        () ->
+            cluster.listNodes(node -> node.path("task_count").asInt() > 0).stream()
+                .map(node -> node.at("/release/name").asText())
+                .distinct()
+                .toList()
+                .equals(List.of(release)));
+  }
+
+  /** Returns its format version. */
+  private int createSavepoint(String name) throws IOException {
+    runNext("savepoint create counter --to " + directory.resolve(name)).requireSuccess();
+    return Files.readAllBytes(directory.resolve(name).resolve("savepoint"))[0];
+  }
+
+  private void killNode(JsonNode node) throws IOException {
+    cluster.sendSignal("KILL", node);
+  }
+
+  private TestCluster.Result runNext(String arguments) throws IOException {
+    return cluster.runOtherBuild(directory.resolve("next/lib"), arguments);
+  }
+
+  private static void assertRefusal(TestCluster.Result result, String... expectedTexts) {
+    assertThat(result.output()).contains(expectedTexts);
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+}

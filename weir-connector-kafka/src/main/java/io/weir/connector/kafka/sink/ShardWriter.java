@@ -47,6 +47,7 @@ public final class ShardWriter implements PipelinedWriter {
   private final int timeoutMillis;
   private final BatchRepacker repacker;
   private final TransactionPacing pacing;
+  private final TransactionLinger linger;
   private final ProgressLog progressLog;
   private final Transactions transactions;
   private final OutputLog outputLog;
@@ -85,6 +86,8 @@ public final class ShardWriter implements PipelinedWriter {
     this.limits = limits;
     timeoutMillis = limits.getTransactionTimeoutMillis();
     pacing = new TransactionPacing(client, timeoutMillis);
+    // A declared region comes first, so only the others make room in the queue of markers.
+    linger = new TransactionLinger(client, context.declaredRegion().isEmpty());
     TopicDefinition output = TopicDefinition.fetchDefinition(client, topic);
     repacker =
         new BatchRepacker(
@@ -110,6 +113,7 @@ public final class ShardWriter implements PipelinedWriter {
               client,
               progressLog,
               offsets,
+              linger,
               timeoutMillis,
               Math.ceilDiv(shardCount, output.leaders().size()),
               leaders);
@@ -257,8 +261,10 @@ public final class ShardWriter implements PipelinedWriter {
   /** Finishes the writes of the open transaction, or of a new one up to {@code lastSequence}. */
   private void writeTransaction(long lastSequence) throws IOException {
     if (writtenSequence == publishedSequence && writtenSequence < lastSequence) {
+      boolean lingers = !permitsStart();
+      transactions.pollUntil(this::permitsStart);
       transactions.awaitAdmission();
-      beginTransaction(lastSequence);
+      beginTransaction(lingers ? Math.max(lastSequence, committedSequence.get()) : lastSequence);
     }
     if (limitSequence > 0) {
       while (hasChunkWithinLimit() && awaitNextWrite()) {
@@ -285,8 +291,13 @@ public final class ShardWriter implements PipelinedWriter {
     return pacing.admitsWrite(committedSequence.get() >= writtenSequence);
   }
 
+  private boolean permitsStart() {
+    return linger.permitsStart(chunks.tailMap(writtenSequence, false).values());
+  }
+
   private void beginTransaction(long lastSequence) throws IOException {
     limitSequence = lastSequence;
+    linger.recordStart();
     pacing.startTransaction();
     chunkWriter.startTransaction(writtenSequence);
     writeNextChunks();
@@ -311,10 +322,11 @@ public final class ShardWriter implements PipelinedWriter {
   private void commitTransaction() throws IOException {
     long sequence = writtenSequence;
     transactions.startCommit();
-    if (!transactions.awaitCommit(() -> hasNextChunk() && transactions.permitsOverlap())) {
+    if (!transactions.awaitCommit(() -> hasNextChunk() && transactions.permitsOverlap() && permitsStart())) {
       beginTransaction(chunks.lastKey());
       transactions.awaitCommit(() -> false);
     }
+    linger.recordCommit(transactions.getPreviousProducer(), chunks.headMap(sequence, true).values());
     publishedSequence = sequence;
     chunks.headMap(sequence, true).clear();
   }

@@ -70,6 +70,10 @@ final class TransactionalProducer {
   private long beginMillis;
   private long retryMillis = Time.SYSTEM.hiResClockMs();
   private long waitedMillis;
+  private long endLatencyMillis;
+
+  /** The start of the last check that found a marker missing. */
+  private long unmarkedMillis = Long.MIN_VALUE;
 
   /** {@code leaders} has every partition that any producer of {@code transactionalId} may write. */
   TransactionalProducer(
@@ -129,6 +133,16 @@ final class TransactionalProducer {
         : 0;
   }
 
+  /** Returns the duration of the last request that ended a transaction. */
+  long getEndLatencyMillis() {
+    return endLatencyMillis;
+  }
+
+  /** Returns true if a check has found a marker missing at {@code timeMillis} or later. */
+  boolean lackedMarkersAt(long timeMillis) {
+    return unmarkedMillis >= timeMillis;
+  }
+
   /** Returns true if the last transaction may have committed, and may lack a marker. */
   boolean mayLackMarkers() {
     return state == State.ENDING || state == State.ENDED || state == State.CHECKING_MARKERS;
@@ -175,11 +189,13 @@ final class TransactionalProducer {
   boolean tryConfirmMarkers() {
     if (state == State.ENDED && isRetryDue()) {
       state = State.CHECKING_MARKERS;
+      long startMillis = Time.SYSTEM.hiResClockMs();
       markers.startCheck(
           producerId,
           partitions,
           unmarked -> {
             partitions.retainAll(unmarked.keySet());
+            unmarkedMillis = partitions.isEmpty() ? unmarkedMillis : startMillis;
             state = recordAttempt(partitions.isEmpty()) ? State.OPEN : State.ENDED;
           });
     }
@@ -217,10 +233,14 @@ final class TransactionalProducer {
     if (state == State.OPEN && !partitions.isEmpty()) {
       if (isRetryDue()) {
         state = State.ENDING;
+        long startMillis = Time.SYSTEM.hiResClockMs();
         client.startRequest(
             coordinator,
             new EndTxnRequest.Builder(createEndRequest(committed), false),
-            response -> state = isAccepted(response) ? State.ENDED : State.OPEN);
+            response -> {
+              state = isAccepted(response) ? State.ENDED : State.OPEN;
+              endLatencyMillis = Time.SYSTEM.hiResClockMs() - startMillis;
+            });
       }
       return false;
     }

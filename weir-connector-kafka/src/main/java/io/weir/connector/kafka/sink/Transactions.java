@@ -64,6 +64,7 @@ final class Transactions {
   private final BrokerClient client;
   private final ProgressLog progressLog;
   private final OutputOffsets outputOffsets;
+  private final TransactionLinger linger;
   private final int timeoutMillis;
   private final long maxUnreplicatedBytes;
   private final Map<TopicPartition, Node> leaders;
@@ -97,6 +98,7 @@ final class Transactions {
       BrokerClient client,
       ProgressLog progressLog,
       OutputOffsets outputOffsets,
+      TransactionLinger linger,
       int timeoutMillis,
       int shardsPerPartition,
       Map<TopicPartition, Node> leaders)
@@ -104,6 +106,7 @@ final class Transactions {
     this.client = client;
     this.progressLog = progressLog;
     this.outputOffsets = outputOffsets;
+    this.linger = linger;
     this.timeoutMillis = timeoutMillis;
     this.maxUnreplicatedBytes = MAX_UNREPLICATED_BYTES / shardsPerPartition;
     this.leaders = leaders;
@@ -133,6 +136,10 @@ final class Transactions {
   /** Returns the producer of the open transaction, or of the next one if none is open. */
   TransactionalProducer getProducer() {
     return producers.getFirst();
+  }
+
+  TransactionalProducer getPreviousProducer() {
+    return producers.getLast();
   }
 
   boolean hasProducerId(long producerId) {
@@ -301,8 +308,9 @@ final class Transactions {
   }
 
   /** Uses the wait to begin the next transaction, with the partitions that it will likely write. */
-  private void pollUntil(Condition condition) throws IOException {
+  void pollUntil(Condition condition) throws IOException {
     while (!condition.isSatisfied()) {
+      linger.checkMarkers();
       if (predictedPartitions.size() > MAX_PREDICTED_PARTITIONS) {
         producers.get(1).tryConfirmMarkers();
       } else if (!predictedPartitions.isEmpty()) {

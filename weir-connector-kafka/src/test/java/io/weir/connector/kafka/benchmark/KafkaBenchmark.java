@@ -48,6 +48,7 @@ record KafkaBenchmark(String servers, Admin admin) {
         switch (arguments[1]) {
           case "source" -> new SourceBenchmark(benchmark).measureClients();
           case "sink" -> new SinkBenchmark(benchmark).measureClients();
+          case "markers" -> new SinkBenchmark(benchmark).measureSharedQueue();
           case "burst" -> new BurstBenchmark(benchmark).measureClients();
           case "edge" -> new EdgeBenchmark(benchmark).measureClients();
           default -> throw new IllegalArgumentException("unknown part " + arguments[1]);

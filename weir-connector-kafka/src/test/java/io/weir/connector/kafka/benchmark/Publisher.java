@@ -26,7 +26,7 @@ interface Publisher<C> extends AutoCloseable {
 
     Publisher<?> openPublisher(KafkaBenchmark benchmark, String topic, int shard) throws Exception {
       return this == KAFKA_SINK
-          ? new SinkPublisher(benchmark, topic, shard)
+          ? new SinkPublisher(benchmark, topic, shard, "")
           : new ProducerPublisher(benchmark, topic, shard);
     }
   }
@@ -64,9 +64,9 @@ interface Publisher<C> extends AutoCloseable {
     private final int partitionCount;
     private SinkWriter writer;
 
-    SinkPublisher(KafkaBenchmark benchmark, String topic, int shard) throws IOException {
+    SinkPublisher(KafkaBenchmark benchmark, String topic, int shard, String declaredRegion) throws IOException {
       sink = TestSinks.createSink(benchmark.createSettings(), topic);
-      context = new ConnectorContext("job", "job-1", 1, 1, "sink-" + shard, 1 << 20);
+      context = new ConnectorContext("job", "job-1", 1, 1, "sink-" + shard, 1 << 20, declaredRegion);
       writer = TestSinks.openWriter(sink, context);
       partitionCount = sink.fetchPartitionCount();
     }

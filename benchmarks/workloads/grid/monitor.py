@@ -58,7 +58,7 @@ class Monitor:
                 sample = {"epoch_ms": now_ms, "cpu_seconds": self.read_cpu_seconds(),
                           "steal_seconds": int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND, "regions": {}}
                 if self.has_status and (job := self.fetch_json("/api/jobs/grid")):
-                    self.regions = {region["name"]: {field: region[field] for field in ("attempt", "source_lag", "workers")} for region in job["regions"]}
+                    self.regions = {region["name"]: {field: region[field] for field in ("attempt", "source_lag", "missing_cores", "workers")} for region in job["regions"]}
                     sample.update(regions=self.regions, leader=self.leader_id, stall_cause=job["stall_cause"])
                 self.samples.append(sample)
                 print(json.dumps(sample), file=file)

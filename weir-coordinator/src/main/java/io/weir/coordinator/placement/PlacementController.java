@@ -31,18 +31,13 @@ final class PlacementController {
   /** After this long without a reason for a move, the earlier moves have helped. */
   private static final long SETTLED_MILLIS = 30_000;
 
-  /** The weight of a window in the averages of {@link #getMissingCores}, which span a close. */
-  private static final double SMOOTHING_WEIGHT = 0.2;
-
-  /** Exceeds the lag that a window close leaves in a region with enough cores. */
-  private static final double MIN_SHORTAGE_LAG_SECONDS = 5;
-
   private final WorkerTable workers;
   private final WorkerDraining draining;
   private final Deployment deployment;
   private final PlacementHistory history;
   private final LoadMeter meter;
   private final MovePlanner planner;
+  private final ShortageEstimator shortage = new ShortageEstimator();
   private final long startMillis;
 
   private @Nullable RegionLoad load;
@@ -55,11 +50,6 @@ final class PlacementController {
   private long candidateSinceMillis;
   private long lastBottleneckMillis;
   private Move.@Nullable Change decision;
-
-  private double averageCores;
-  private double averageReadRate;
-  private double averageLagGrowth;
-  private boolean lacksCores;
 
   PlacementController(
       WorkerTable workers, RegionPlacer placer, WorkerDraining draining, Deployment deployment) {
@@ -82,9 +72,7 @@ final class PlacementController {
    * Returns the cores that the region needs to keep up with its input, if no move provides them.
    */
   int getMissingCores() {
-    return lacksCores && candidate == null && averageLagGrowth > 0
-        ? (int) Math.ceil(averageCores * averageLagGrowth / averageReadRate)
-        : 0;
+    return candidate == null ? shortage.getMissingCores() : 0;
   }
 
   /** Call it at each reconciliation. {@code yielding} is true while a throttle limits the tasks. */
@@ -92,7 +80,7 @@ final class PlacementController {
     if (meter.measureWindow() instanceof RegionLoad measured) {
       load = measured;
       loadMove = planner.findLoadMove(measured);
-      updateShortage(measured, yielding);
+      shortage.recordWindow(measured, yielding);
       if (decision instanceof Move.LeaveSlow(Set<NodeAddress> slow)) {
         // The request may have been lost.
         slow.forEach(draining::excludeAsSlow);
@@ -180,21 +168,5 @@ final class PlacementController {
         reason,
         Math.round(1000 * predictGainSeconds(move)),
         Math.round(1000 * move.costSeconds()));
-  }
-
-  private void updateShortage(RegionLoad measured, boolean yielding) {
-    double weight = averageReadRate == 0 ? 1 : SMOOTHING_WEIGHT;
-    double cores = measured.workers().stream().mapToDouble(RegionLoad.Worker::estimateCores).sum();
-    averageCores += weight * (cores - averageCores);
-    averageReadRate += weight * (measured.getReadRate() - averageReadRate);
-    averageLagGrowth += weight * (measured.getLagGrowth() - averageLagGrowth);
-    lacksCores =
-        measured.getLag() > MIN_SHORTAGE_LAG_SECONDS * averageReadRate
-            && measured.getReadRate() > 0
-            && (yielding
-                || measured.findMaxUtilization() >= RegionLoad.SATURATION
-                || measured.workers().stream()
-                    .anyMatch(
-                        worker -> worker.usage().cpuShare() < MovePlanner.MIN_TARGET_CPU_SHARE));
   }
 }

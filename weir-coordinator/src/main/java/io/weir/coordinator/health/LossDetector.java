@@ -128,7 +128,7 @@ public final class LossDetector {
             lostStartCount == 0 ? 0 : START_SILENCE.computeDelayMillis(lostStartCount - 1));
     boolean starting =
         !attemptCommitted && attemptMillis < START_TIMEOUT_SILENCES * startSilenceMillis;
-    long timeoutMillis = Math.max(SILENCE_MILLIS, starting ? startSilenceMillis : 0);
+    long timeoutMillis = Math.max(workers.scaleTimeout(SILENCE_MILLIS), starting ? startSilenceMillis : 0);
     for (NodeAddress member : members) {
       boolean confirmed =
           suspicions.silenceMillis().getOrDefault(member, 0L) >= SILENCE_MILLIS - 500
@@ -160,7 +160,7 @@ public final class LossDetector {
     }
     boolean cutOff = 2L * workers.countReachable() < workers.countResponsive();
     Worker unreachable =
-        findUnreachableMember(cutOff ? MAX_ROOT_SILENCE_MILLIS : ROOT_SILENCE_MILLIS);
+        findUnreachableMember(workers.scaleTimeout(cutOff ? MAX_ROOT_SILENCE_MILLIS : ROOT_SILENCE_MILLIS));
     if (unreachable != null && !workers.listAvailable().isEmpty()) {
       workers.quarantineWorker(unreachable);
       return new Loss(describeUnreachable(unreachable), true);
@@ -276,7 +276,7 @@ public final class LossDetector {
             Math.min(suspicion.silenceMillis(), attemptMillis - RECONNECT_MARGIN_MILLIS);
         if (!suspicion.processEnded() && durationMillis >= PARTITION_MILLIS / 2) {
           conflicts.addConflict(reporter, suspect, suspicion.linkCount());
-          partitioned |= durationMillis >= PARTITION_MILLIS;
+          partitioned |= durationMillis >= workers.scaleTimeout(PARTITION_MILLIS);
         } else if (suspicion.processEnded()
             && suspicion.silenceMillis() <= attemptMillis
             && workers.getSilenceMillis(suspicion.peer()) < suspicion.silenceMillis()) {
@@ -297,7 +297,7 @@ public final class LossDetector {
   private boolean isSilentAlone(NodeAddress address) {
     Worker suspect = workers.getWorker(address);
     return suspect != null
-        && workers.getMillis() - suspect.lastSeenMillis > SHORT_SILENCE_MILLIS
+        && workers.getMillis() - suspect.lastSeenMillis > workers.scaleTimeout(SHORT_SILENCE_MILLIS)
         && workers.listAvailable().stream()
             .anyMatch(
                 other ->
@@ -308,7 +308,7 @@ public final class LossDetector {
 
   /** At first it requires workers for half of the placement, in case this leader is cut off. */
   private boolean allowsEviction(long silenceMillis) {
-    if (silenceMillis <= ROOT_SILENCE_MILLIS) {
+    if (silenceMillis <= workers.scaleTimeout(ROOT_SILENCE_MILLIS)) {
       return false;
     }
     int stableCount = workers.listStable(ROOT_SILENCE_MILLIS).size();

@@ -39,6 +39,7 @@ public final class WorkerLoad {
 
   private long heartbeatMillis;
   private long lastStallMillis = Long.MIN_VALUE;
+  private long lastStarvationMillis = Long.MIN_VALUE;
   private long stallStartMillis = Long.MAX_VALUE;
   private long starvationStartMillis = Long.MAX_VALUE;
   private @Nullable CpuTimes windowStart;
@@ -53,6 +54,7 @@ public final class WorkerLoad {
         score >= StallMeter.STARVED_SCORE
             ? Math.min(starvationStartMillis, nowMillis)
             : Long.MAX_VALUE;
+    lastStarvationMillis = isStarved() ? nowMillis : lastStarvationMillis;
     CpuTimes times = heartbeat.cpuTimes();
     if (windowStart == null) {
       windowStart = times;
@@ -74,6 +76,10 @@ public final class WorkerLoad {
   /** Returns true if all scores of the last {@link #STALL_WINDOW_MILLIS} show starvation. */
   public boolean isPersistentlyStarved() {
     return isStarved() && lastStallMillis - starvationStartMillis >= STALL_WINDOW_MILLIS;
+  }
+
+  boolean wasStarvedSince(long timeMillis) {
+    return lastStarvationMillis >= timeMillis;
   }
 
   public boolean hasRecentStall(long nowMillis) {

@@ -57,6 +57,9 @@ public final class WorkerTable {
 
     long lastSeenMillis;
 
+    /** Fixed at its last heartbeat, so that a later shortage revives no silent worker. */
+    long silenceTimeoutMillis = SILENCE_MILLIS;
+
     /** When the current sequence of heartbeats without an irregular gap began. */
     long regularSinceMillis;
 
@@ -117,6 +120,7 @@ public final class WorkerTable {
 
   private final KeepaliveTable keepalives = new KeepaliveTable(this);
   private final AbsenceHistory absences = new AbsenceHistory();
+  private final TimeoutFactor timeoutFactor = new TimeoutFactor();
   private final Scheduler scheduler;
   private final Release localRelease;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
@@ -158,6 +162,7 @@ public final class WorkerTable {
     latestById.put(sender.id(), worker);
     worker.heartbeat = heartbeat;
     worker.load.recordHeartbeat(heartbeat, getMillis());
+    worker.silenceTimeoutMillis = scaleTimeout(SILENCE_MILLIS);
     if (isStarved(sender) && hasAvoidedStarvation(sender.hostLabel())) {
       extendStarvation(worker);
     }
@@ -448,6 +453,11 @@ public final class WorkerTable {
     return getMillis() - (worker == null ? startMillis : worker.lastSeenMillis);
   }
 
+  /** See {@link TimeoutFactor}. */
+  long scaleTimeout(long timeoutMillis) {
+    return timeoutMillis * timeoutFactor.computeFactor(workers.values(), getMillis());
+  }
+
   void quarantineWorker(Worker worker) {
     worker.quarantineEndMillis = getMillis() + QUARANTINE_MILLIS;
   }
@@ -457,9 +467,11 @@ public final class WorkerTable {
    * the next attempt off those whose timeout has yet to pass, until their next heartbeat.
    */
   public void expireOverdueWorkers() {
+    long overdueMillis = scaleTimeout(SILENCE_MILLIS / 2);
     for (Worker worker : workers.values()) {
-      if (getMillis() - worker.lastSeenMillis > SILENCE_MILLIS / 2
+      if (getMillis() - worker.lastSeenMillis > overdueMillis
           || keepalives.isOverdue(worker.address)) {
+        worker.silenceTimeoutMillis = SILENCE_MILLIS;
         worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
       }
     }
@@ -486,10 +498,10 @@ public final class WorkerTable {
   }
 
   boolean isReachable(Worker worker) {
-    return getUnreachableMillis(worker.address) < SILENCE_MILLIS;
+    return getUnreachableMillis(worker.address) < worker.silenceTimeoutMillis;
   }
 
   private boolean isResponsive(@Nullable Worker worker) {
-    return worker != null && getMillis() - worker.lastSeenMillis < SILENCE_MILLIS;
+    return worker != null && getMillis() - worker.lastSeenMillis < worker.silenceTimeoutMillis;
   }
 }

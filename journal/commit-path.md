@@ -48,7 +48,7 @@ The broker's data is in memory, so its append syncs nothing. The earlier commit 
 
 That misses the aim of a quarter. In a profile on a busy machine, the leader used 0.13 cores and each follower 0.055, half of the followers' in the network's thread.
 
-## Many jobs: not solved
+## Many jobs
 
 `benchmarks/scenario many-jobs` runs 50 jobs of one task beside the grid job. The first guess was the commit path, and the second the number of checkpoints. Both were wrong.
 
@@ -63,6 +63,4 @@ The Kafka connections' threads used 3.1 cores and the workers' blocking threads 
 
 Three such jobs reproduce the delay with a broker on two busy cores. There the alerts took 914 ms at p50, of which their snapshot, write, commit and publication took 57. The other jobs' publications took 1.2 s at p99.
 
-The likely cause is Kafka's queue of transaction markers, which was not measured directly. A consumer sees output only after its marker, and one thread of the broker sends the markers of all jobs in order.
-Each shard rotates five transactional ids, so 50 jobs keep up to 250 transactions in that queue. Meanwhile each polls `DescribeProducers`, whose answer lists the producers of all jobs that share the topic.
-The next design to try is a sink that starts no transaction while the markers of its last are overdue, with a longer backoff of that poll.
+The cause was [Kafka's queue of transaction markers](marker-queue.md).

@@ -128,7 +128,8 @@ public final class LossDetector {
             lostStartCount == 0 ? 0 : START_SILENCE.computeDelayMillis(lostStartCount - 1));
     boolean starting =
         !attemptCommitted && attemptMillis < START_TIMEOUT_SILENCES * startSilenceMillis;
-    long timeoutMillis = Math.max(workers.scaleTimeout(SILENCE_MILLIS), starting ? startSilenceMillis : 0);
+    long timeoutMillis =
+        Math.max(workers.scaleTimeout(SILENCE_MILLIS), starting ? startSilenceMillis : 0);
     for (NodeAddress member : members) {
       boolean confirmed =
           suspicions.silenceMillis().getOrDefault(member, 0L) >= SILENCE_MILLIS - 500
@@ -160,7 +161,8 @@ public final class LossDetector {
     }
     boolean cutOff = 2L * workers.countReachable() < workers.countResponsive();
     Worker unreachable =
-        findUnreachableMember(workers.scaleTimeout(cutOff ? MAX_ROOT_SILENCE_MILLIS : ROOT_SILENCE_MILLIS));
+        findUnreachableMember(
+            workers.scaleTimeout(cutOff ? MAX_ROOT_SILENCE_MILLIS : ROOT_SILENCE_MILLIS));
     if (unreachable != null && !workers.listAvailable().isEmpty()) {
       workers.quarantineWorker(unreachable);
       return new Loss(describeUnreachable(unreachable), true);

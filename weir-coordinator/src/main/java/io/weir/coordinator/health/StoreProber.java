@@ -49,7 +49,8 @@ public final class StoreProber {
    */
   public void advanceRound(BooleanSupplier stallCheck) {
     if (workers.getMillis() - roundStartMillis
-        < Math.max(workers.scaleTimeout(ROUND_MILLIS), ROUND_MILLIS_PER_WORKER * probedWorkers.size())) {
+        < Math.max(
+            workers.scaleTimeout(ROUND_MILLIS), ROUND_MILLIS_PER_WORKER * probedWorkers.size())) {
       return;
     }
     roundStartMillis = workers.getMillis();

@@ -322,11 +322,13 @@ public final class ShardWriter implements PipelinedWriter {
   private void commitTransaction() throws IOException {
     long sequence = writtenSequence;
     transactions.startCommit();
-    if (!transactions.awaitCommit(() -> hasNextChunk() && transactions.permitsOverlap() && permitsStart())) {
+    if (!transactions.awaitCommit(
+        () -> hasNextChunk() && transactions.permitsOverlap() && permitsStart())) {
       beginTransaction(chunks.lastKey());
       transactions.awaitCommit(() -> false);
     }
-    linger.recordCommit(transactions.getPreviousProducer(), chunks.headMap(sequence, true).values());
+    linger.recordCommit(
+        transactions.getPreviousProducer(), chunks.headMap(sequence, true).values());
     publishedSequence = sequence;
     chunks.headMap(sequence, true).clear();
   }

@@ -46,7 +46,8 @@ final class TransactionLinger {
     if (enabled && sampled == null && !isLarge(chunks)) {
       sampled = producer;
       dueMillis =
-          Time.SYSTEM.hiResClockMs() + MarkerBackoff.computeDueMillis(producer.getEndLatencyMillis());
+          Time.SYSTEM.hiResClockMs()
+              + MarkerBackoff.computeDueMillis(producer.getEndLatencyMillis());
     }
   }
 

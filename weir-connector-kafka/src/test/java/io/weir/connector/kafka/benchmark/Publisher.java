@@ -64,9 +64,11 @@ interface Publisher<C> extends AutoCloseable {
     private final int partitionCount;
     private SinkWriter writer;
 
-    SinkPublisher(KafkaBenchmark benchmark, String topic, int shard, String declaredRegion) throws IOException {
+    SinkPublisher(KafkaBenchmark benchmark, String topic, int shard, String declaredRegion)
+        throws IOException {
       sink = TestSinks.createSink(benchmark.createSettings(), topic);
-      context = new ConnectorContext("job", "job-1", 1, 1, "sink-" + shard, 1 << 20, declaredRegion);
+      context =
+          new ConnectorContext("job", "job-1", 1, 1, "sink-" + shard, 1 << 20, declaredRegion);
       writer = TestSinks.openWriter(sink, context);
       partitionCount = sink.fetchPartitionCount();
     }

@@ -53,7 +53,8 @@ final class SinkBenchmark {
         try (var publisher = client.openPublisher(benchmark, topic, 0);
             var consumer = benchmark.createConsumer(topic, 1)) {
           var schedule =
-              new Schedule(System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(intervalMillis), 400, 20);
+              new Schedule(
+                  System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(intervalMillis), 400, 20);
           var delays = CompletableFuture.supplyAsync(() -> measureDelays(consumer, schedule));
           publishChunks(publisher, schedule, Publisher.createValues("key", RECORDS_PER_CHUNK));
           KafkaBenchmark.printLatency(client + ", every " + intervalMillis + " ms", delays.join());
@@ -79,7 +80,8 @@ final class SinkBenchmark {
       try (var publisher = new Publisher.SinkPublisher(benchmark, topic, 0, "alerts");
           var consumer = benchmark.createConsumer(topic, 1);
           var executor = Executors.newCachedThreadPool()) {
-        var schedule = new Schedule(System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(25), 1200, 400);
+        var schedule =
+            new Schedule(System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(25), 1200, 400);
         var results = new ArrayList<Future<?>>();
         for (Publisher<?> other : others) {
           long offsetNanos = schedule.intervalNanos() * results.size() / OTHER_SHARD_COUNT;

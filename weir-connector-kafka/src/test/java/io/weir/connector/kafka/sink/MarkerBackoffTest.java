@@ -54,8 +54,7 @@ final class MarkerBackoffTest {
     delays.sort(null);
     assertThat(delays.get(delays.size() * 99 / 100)).isLessThan(150);
     assertThat(delays.size()).isGreaterThan(MEASURED_MILLIS / serviceMillis / 2);
-    assertThat(shards)
-        .allMatch(shard -> shard.transactionCount > delays.size() / shardCount / 2);
+    assertThat(shards).allMatch(shard -> shard.transactionCount > delays.size() / shardCount / 2);
   }
 
   @Test

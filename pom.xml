@@ -28,6 +28,7 @@
     <module>weir-cli</module>
     <module>examples/grid</module>
     <module>examples/outages</module>
+    <module>examples/scoring</module>
     <module>examples/transport</module>
     <module>benchmarks/gridcheck</module>
     <module>benchmarks/workloads/nexmark</module>

@@ -32,6 +32,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sliding windows, sessions, joins and timers](windows.md)
 - [Calendar windows and early results](calendar-windows.md)
 - [Wall-clock timers that wait for their input](wall-clock-timers.md)
+- [Asynchronous calls](async-calls.md)
 - [Records that wait for a temporal join](join-wait.md)
 - [A bound for the records that wait for log time](waiting-records.md)
 - [Versions that are a large part of the heap](large-versions.md)

@@ -57,6 +57,12 @@
     </dependency>
     <dependency>
       <groupId>io.weir</groupId>
+      <artifactId>scoring</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.weir</groupId>
       <artifactId>gridcheck</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -25,6 +25,7 @@ class DocumentationTest {
   private static final String PACKAGES =
       """
       java.io java.math java.net java.nio java.nio.charset java.nio.file java.time java.util org.jspecify.annotations
+      java.net.http java.util.concurrent
       io.weir.api io.weir.api.connector io.weir.api.function io.weir.api.io io.weir.api.state
       io.weir.api.store io.weir.api.transport io.weir.codec.json io.weir.connector.file
       io.weir.connector.kafka io.weir.connector.postgres io.weir.format.avro

@@ -37,6 +37,7 @@ class ModuleDependencyTest {
     "format.protobuf, api format.registry",
     "examples.grid, api codec connector format",
     "examples.outages, api codec connector",
+    "examples.scoring, api codec connector",
     "protocol, api codec",
     "network, api codec protocol",
     "state, api codec protocol",

@@ -54,18 +54,21 @@ final class RandomJob extends CheckedJob {
   private final boolean derivesVersions;
   private final Map<Flow, Long> latenessByFlow = new IdentityHashMap<>();
   private final OrderMarks marks;
+  private final boolean hasAsyncMaps;
   private boolean hasBroadcastJoin;
   private boolean hasSeveralValidOutputs;
 
   RandomJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
-    this(queue, commits, sinkFaults, OperatorSet.BASIC);
+    this(queue, commits, sinkFaults, OperatorSet.BASIC, false);
   }
 
   private RandomJob(
       EventQueue queue,
       CommitHistory commits,
       MemoryStore.FaultInjector sinkFaults,
-      OperatorSet operatorSet) {
+      OperatorSet operatorSet,
+      boolean hasAsyncMaps) {
+    this.hasAsyncMaps = hasAsyncMaps;
     derivesVersions = operatorSet != OperatorSet.BASIC;
     marks = new OrderMarks(queue);
     this.queue = queue;
@@ -98,6 +101,9 @@ final class RandomJob extends CheckedJob {
     if (derivesVersions) {
       addDerivedJoin(flows.size(), consumeFlow());
     }
+    if (hasAsyncMaps) {
+      addAsyncMap(consumeFlow());
+    }
     flows.stream()
         .filter(flow -> !consumedFlows.contains(flow) || random.nextInt(4) == 0)
         .forEach(this::addSink);
@@ -107,14 +113,22 @@ final class RandomJob extends CheckedJob {
   static RandomJob createWithDerivedVersions(
       EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
     return drawAcceptedJob(
-        () -> new RandomJob(queue, commits, sinkFaults, OperatorSet.DERIVED_VERSIONS));
+        () -> new RandomJob(queue, commits, sinkFaults, OperatorSet.DERIVED_VERSIONS, false));
   }
 
   /** Returns a job that can also have an interval join and a shuffled {@code flatMap}. */
   static RandomJob createWithOrderMarks(
       EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
     return drawAcceptedJob(
-        () -> new RandomJob(queue, commits, sinkFaults, OperatorSet.ORDER_MARKS));
+        () -> new RandomJob(queue, commits, sinkFaults, OperatorSet.ORDER_MARKS, false));
+  }
+
+  /** Returns a job of any other kind, with asynchronous maps between its operators. */
+  static RandomJob createWithAsyncMaps(
+      EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {
+    OperatorSet operatorSet =
+        OperatorSet.values()[queue.random.nextInt(OperatorSet.values().length)];
+    return drawAcceptedJob(() -> new RandomJob(queue, commits, sinkFaults, operatorSet, true));
   }
 
   /** Each graph is refused for its order, or must match the batch computation. */
@@ -168,7 +182,14 @@ final class RandomJob extends CheckedJob {
   private void addOperators(int count) {
     for (int index = 0; index < count; index++) {
       addOperator(flows.size());
+      if (hasAsyncMaps && random.nextBoolean()) {
+        addAsyncMap(consumeFlow());
+      }
     }
+  }
+
+  private void addAsyncMap(Flow input) {
+    addFlow(SimulatedService.addAsyncMap(flows.size(), input, queue), latenessByFlow.get(input));
   }
 
   private void addOperator(int id) {

@@ -31,6 +31,7 @@ final class SeedRunner {
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
           case "wall-clock" -> List.of(WallClockJob::new);
+          case "async" -> List.of(RandomJob::createWithAsyncMaps);
           case "order" -> List.of(RandomJob::createWithOrderMarks);
           case "regions" -> List.of(RegionJob::new, RegionJob::createWithDelayedCounts);
           default ->
@@ -38,6 +39,7 @@ final class SeedRunner {
                   RandomJob::new,
                   RandomJob::createWithDerivedVersions,
                   RandomJob::createWithOrderMarks,
+                  RandomJob::createWithAsyncMaps,
                   WallClockJob::new,
                   RegionJob::new,
                   RegionJob::createWithDelayedCounts);

@@ -33,6 +33,11 @@ final class SimulationTest {
     new Simulation(seed, directory, WallClockJob::new).runSimulation();
   }
 
+  @SeededTest(seedCount = 30)
+  void keepsPromisesAroundAsynchronousCallsUnderFaults(long seed) {
+    new Simulation(seed, directory, RandomJob::createWithAsyncMaps).runSimulation();
+  }
+
   /** This seed loses the majority on one worker with the least state memory. */
   @Test
   void keepsReadingWithoutAMajorityWhileStateMemoryIsExhausted() {

@@ -79,10 +79,11 @@ final class WallClockJob extends CheckedJob {
   }
 
   private Flow addOperator(int id, Flow input) {
-    return switch (queue.random.nextInt(4)) {
+    return switch (queue.random.nextInt(5)) {
       case 0 -> Operators.addFlatMap(input);
       case 1 -> Operators.addUnion(input, queue.random.nextBoolean() ? input : createSource(id));
       case 2 -> Operators.addOrderedProcess(id, input);
+      case 3 -> SimulatedService.addAsyncMap(id, input, queue);
       default -> {
         var versions =
             new SimulatedSource<>(

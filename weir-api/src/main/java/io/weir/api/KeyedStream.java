@@ -1,5 +1,6 @@
 package io.weir.api;
 
+import io.weir.api.function.AsyncFunction;
 import io.weir.api.function.JoinFunction;
 import io.weir.api.function.ProcessFunction;
 import io.weir.api.function.TemporalJoinFunction;
@@ -46,6 +47,17 @@ public final class KeyedStream<K, T> {
       String id, Class<R> resultType, ProcessFunction<K, T, R> function, StateSpec... states) {
     var operation = new Operation.ProcessKeys<>(function, List.of(states), ordered);
     return addOperator(id, resultType, operation, createInputs(0));
+  }
+
+  /**
+   * Replaces each record by the result of a call to an external service. Each task runs several
+   * calls at once, and emits their results in the order of its input. The key selects the task.
+   * Results are published exactly once, but a call can be repeated.
+   */
+  public <R> DataStream<R> mapAsync(
+      String id, Class<R> resultType, AsyncFunction<? super T, R> function, AsyncOptions options) {
+    return addOperator(
+        id, resultType, new Operation.MapAsync<>(function, options), createInputs(0));
   }
 
   /**

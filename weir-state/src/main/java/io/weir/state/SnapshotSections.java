@@ -22,7 +22,11 @@ public final class SnapshotSections {
   /** The section of a log time sorter, which is a {@link HeldRecords}. */
   public static final String SORT_BUFFER = "log-time-order";
 
-  public static final List<String> INPUT_BUFFERS = List.of(REORDER_BUFFER, SORT_BUFFER);
+  /** The section with the inputs of an asynchronous map, which is a {@link HeldRecords}. */
+  public static final String PENDING_CALLS = "pending-calls";
+
+  public static final List<String> INPUT_BUFFERS =
+      List.of(REORDER_BUFFER, SORT_BUFFER, PENDING_CALLS);
 
   /** The sections with the frames of a task's channels. Each exists only if there are any. */
   public static final String INPUT_CHANNELS = "inputs";
@@ -92,6 +96,10 @@ public final class SnapshotSections {
   public static boolean hasChannelState(byte[] metadata) {
     Map<String, byte[]> sections = decodeSections(metadata);
     return sections.containsKey(INPUT_CHANNELS) || sections.containsKey(OUTPUT_CHANNELS);
+  }
+
+  public static boolean hasPendingCalls(byte[] metadata) {
+    return !listBufferBlobs(metadata, PENDING_CALLS).isEmpty();
   }
 
   /** Returns true if the task's reorder buffer holds records. */

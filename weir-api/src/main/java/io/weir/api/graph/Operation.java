@@ -1,10 +1,12 @@
 package io.weir.api.graph;
 
 import io.weir.api.Aggregation;
+import io.weir.api.AsyncOptions;
 import io.weir.api.EventTime;
 import io.weir.api.Windows;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.Source;
+import io.weir.api.function.AsyncFunction;
 import io.weir.api.function.CoGroupFunction;
 import io.weir.api.function.FlatMapFunction;
 import io.weir.api.function.JoinFunction;
@@ -43,6 +45,9 @@ public sealed interface Operation {
   record ProcessKeys<K, T, R>(
       ProcessFunction<K, T, R> function, List<StateSpec> states, boolean ordered)
       implements Operation {}
+
+  /** An asynchronous map. */
+  record MapAsync<T, R>(AsyncFunction<T, R> function, AsyncOptions options) implements Operation {}
 
   /** A window aggregation. */
   record AggregateWindows<K, A, R>(

@@ -15,6 +15,11 @@ public interface Operator {
     return true;
   }
 
+  /** Returns true while input waits for an external service, which then sets the task's rate. */
+  default boolean awaitsService() {
+    return false;
+  }
+
   /** Returns false to pause the one input channel that has reached {@code channelFrontier}. */
   default boolean acceptsChannel(Frontier channelFrontier) {
     return true;

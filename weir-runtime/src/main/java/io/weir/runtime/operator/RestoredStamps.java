@@ -15,6 +15,7 @@ import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Makes the stamps of restored records comparable after an update. The rules return the same array
@@ -28,7 +29,7 @@ public final class RestoredStamps {
 
   private RestoredStamps() {}
 
-  /** Returns the function for the records that wait in {@code join}. */
+  /** Returns the function for the records that wait in {@code join}, or in an asynchronous map. */
   public static UnaryOperator<byte[]> selectJoinRule(
       Deployment deployment, PhysicalGraph graph, Node join) {
     if (!graph.receivesStamps(join)) {
@@ -40,7 +41,12 @@ public final class RestoredStamps {
     }
     boolean lacksUpdates =
         graph.getInputProperties(join, 0).updates() == StreamProperties.Updates.NONE;
-    return records -> replaceStamps(deployment, records, lacksUpdates);
+    // Calls finish in any order, so the buffers behind them hold later offsets, also without
+    // stamps.
+    boolean followsCalls =
+        Stream.concat(Stream.of(join), VersionOrder.listOperatorsBefore(join).stream())
+            .anyMatch(node -> node.operation() instanceof Operation.MapAsync);
+    return records -> replaceStamps(deployment, records, lacksUpdates && !followsCalls);
   }
 
   /** Returns the function for the records in the reorder buffer of {@code node}. */
@@ -48,7 +54,7 @@ public final class RestoredStamps {
       Deployment deployment, PhysicalGraph graph, Node node) {
     return graph.receivesStamps(node)
             && VersionOrder.listOperatorsBefore(node).stream()
-                .filter(upstream -> upstream.operation() instanceof Operation.TemporalJoin)
+                .filter(PhysicalGraph::delaysRecords)
                 .anyMatch(join -> followsRemovedSorter(deployment, graph, join))
         ? RestoredStamps::stampByLogTime
         : records -> replaceStamps(deployment, records, false);

@@ -64,13 +64,13 @@ final class InputCatalog {
     }
     return node.operation() instanceof Operation.Combining
         || PhysicalGraph.hasTimers(node)
-        || awaitsLogTime(node, sortedIds)
+        || holdsInput(node, sortedIds)
         || ((region.needsOffsetOrder(node) || region.needsStampOrder(node))
             && UpstreamSources.listOperators(node, 0, (_, input) -> input.port() == 0).stream()
-                .anyMatch(producer -> awaitsLogTime(producer, sortedIds)));
+                .anyMatch(producer -> holdsInput(producer, sortedIds)));
   }
 
-  private static boolean awaitsLogTime(Node node, Set<String> sortedIds) {
-    return node.operation() instanceof Operation.TemporalJoin || sortedIds.contains(node.name());
+  private static boolean holdsInput(Node node, Set<String> sortedIds) {
+    return PhysicalGraph.delaysRecords(node) || sortedIds.contains(node.name());
   }
 }

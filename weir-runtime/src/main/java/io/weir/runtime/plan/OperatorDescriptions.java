@@ -61,7 +61,8 @@ public final class OperatorDescriptions {
       case Operation.Write<?> write ->
           new OperatorDescription.Sink(
               node.name(), write.sink().getDestination(), write.sink().isKeyed());
-      case Operation.ProcessKeys<?, ?, ?> _ -> describeKeyed(node, vertexId, Kind.PROCESS);
+      case Operation.ProcessKeys<?, ?, ?> _, Operation.MapAsync<?, ?> _ ->
+          describeKeyed(node, vertexId, Kind.PROCESS);
       case Operation.TemporalJoin<?, ?, ?> _ -> describeKeyed(node, vertexId, Kind.TEMPORAL_JOIN);
       case Operation.IntervalJoin<?, ?, ?> _ -> describeKeyed(node, vertexId, Kind.INTERVAL_JOIN);
       case Operation.Combining _ -> describeKeyed(node, vertexId, Kind.WINDOW);

@@ -155,7 +155,8 @@ public final class OrderCheck {
 
   private static boolean canMultiplyRecords(Node node) {
     return !(node.operation() instanceof Operation.Convert)
-        && !(node.operation() instanceof Operation.Filter);
+        && !(node.operation() instanceof Operation.Filter)
+        && !(node.operation() instanceof Operation.MapAsync);
   }
 
   private static boolean emitsWithoutOrigin(Node node) {

@@ -234,6 +234,15 @@ public final class PhysicalGraph {
     return node.operation() instanceof Operation.Stateless || (isBroadcastJoin(node) && port == 0);
   }
 
+  /**
+   * Returns true if records can wait in {@code node} with their positions and stamps, also while
+   * all channels are empty.
+   */
+  public static boolean delaysRecords(Node node) {
+    return node.operation() instanceof Operation.TemporalJoin
+        || node.operation() instanceof Operation.MapAsync;
+  }
+
   public static boolean isBroadcastJoin(Node node) {
     return node.operation() instanceof Operation.TemporalJoin<?, ?, ?> join && join.broadcast();
   }

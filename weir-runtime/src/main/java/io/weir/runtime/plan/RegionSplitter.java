@@ -154,6 +154,8 @@ final class RegionSplitter {
               "its idle timeout makes the lateness of a record depend on timing";
           case Operation.Read<?> read when read.source().hasVariableEnd() ->
               "each of its readers would choose another end of the input";
+          case Operation.MapAsync<?, ?> _ ->
+              "each copy would call the service, and could get other results";
           case Operation.ProcessKeys<?, ?, ?> _, Operation.Combining _ ->
               "only sources, stateless operators and temporal joins give the same results in each copy";
           default -> null;

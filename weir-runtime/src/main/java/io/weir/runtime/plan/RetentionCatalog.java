@@ -86,28 +86,37 @@ public final class RetentionCatalog {
     }
     if (vertex.nodes().stream().anyMatch(graph::receivesStamps)) {
       states.add(Retention.createEntry(Retention.STAMPS, stampValues));
-    } else if (head.operation() instanceof Operation.TemporalJoin
-        && graph.getInputProperties(head, 0).statefulDepth() > 0) {
+    } else if (delaysUpdates(head)) {
       states.add(Retention.createEntry(Retention.UNSTAMPED_RESULTS, List.of()));
     }
     return planned.withStates(states);
   }
 
-  /** A reorder buffer holds the records that follow one that waits in a temporal join. */
+  /**
+   * A reorder buffer holds the records that follow one that waits in a temporal join or for a call.
+   */
   static boolean holdsJoinedRecords(PhysicalGraph graph, Node sink) {
     return (graph.needsReordering(sink) || graph.needsStampOrder(sink))
         && graph.getVertices().stream()
             .flatMap(vertex -> vertex.nodes().stream())
-            .anyMatch(node -> node.operation() instanceof Operation.TemporalJoin);
+            .anyMatch(PhysicalGraph::delaysRecords);
+  }
+
+  /** Unlike a join, which releases by log time, calls also reorder the results of a window. */
+  private boolean delaysUpdates(Node node) {
+    return switch (node.operation()) {
+      case Operation.TemporalJoin<?, ?, ?> _ ->
+          graph.getInputProperties(node, 0).statefulDepth() > 0;
+      case Operation.MapAsync<?, ?> _ ->
+          graph.getInputProperties(node, 0).updates() != StreamProperties.Updates.NONE;
+      default -> false;
+    };
   }
 
   private boolean hasMergedPaths() {
     Set<List<Integer>> consumersAndSources = new HashSet<>();
     return graph.getLogicalGraph().nodes().stream()
-            .anyMatch(
-                node ->
-                    node.operation() instanceof Operation.TemporalJoin
-                        && graph.receivesStamps(node))
+            .anyMatch(node -> PhysicalGraph.delaysRecords(node) && graph.receivesStamps(node))
         && graph.getEdges().stream()
             .filter(graph::carriesStamps)
             .flatMap(

@@ -141,6 +141,7 @@ public final class StateCatalog {
               new StateDeclaration(JobPlan.StateSchema.WALL_CLOCK_TIMERS, "timers", long.class));
         }
       }
+      case Operation.MapAsync<?, ?> _ -> entries.add(describeInput(node, 0, "pending calls"));
       case Operation.AggregateWindows<?, ?, ?> windows -> {
         entries.add(describeInput(node, 0, windows.windows().toString()));
         windows.states().forEach(spec -> entries.add(describeState(spec)));

@@ -17,6 +17,7 @@ import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.RestoredStamps;
 import io.weir.runtime.operator.Stages;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.operator.async.AsyncOperator;
 import io.weir.runtime.operator.join.IntervalJoinOperator;
 import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.operator.keyed.KeyedSetup;
@@ -259,6 +260,11 @@ final class OperatorChain {
               versionPositions,
               sorted,
               this::computeInputFrontier);
+      case Operation.MapAsync<?, ?> map ->
+          new AsyncOperator(
+              createKeyedSetup(node, targets),
+              (Operation.MapAsync<Object, Object>) map,
+              RestoredStamps.selectJoinRule(context.deployment(), setup.graph(), node));
       case Operation.AggregateWindows<?, ?, ?> aggregate ->
           WindowOperators.createAggregator(
               createKeyedSetup(node, targets),

@@ -320,13 +320,13 @@ public final class Task {
       chain.outputEdges.values().forEach(OutputEdge::refreshStamp);
     }
     setup.context().record().setDerived(0, 0);
-    long waitedNanos = backpressured ? sliceStartNanos - sliceEndNanos : 0;
+    long idleNanos = sliceStartNanos - sliceEndNanos;
     sliceEndNanos = scheduler.getNanoTime();
     busyNanos += sliceEndNanos - sliceStartNanos;
-    backpressuredNanos += waitedNanos;
+    backpressuredNanos += backpressured ? idleNanos : 0;
     // Background work, and a blocked output that leaves no input waiting, do not slow the input.
-    gate.addActiveTime(backgroundStartNanos - sliceStartNanos + (inputWaited ? waitedNanos : 0));
-    inputWaited = gate.hasFrames();
+    gate.addActiveTime(backgroundStartNanos - sliceStartNanos + (inputWaited ? idleNanos : 0));
     backpressured = signals.isBlocked();
+    inputWaited = gate.hasFrames() && (backpressured || inputOperator.awaitsService());
   }
 }

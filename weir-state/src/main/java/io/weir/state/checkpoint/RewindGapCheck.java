@@ -69,6 +69,7 @@ public record RewindGapCheck(
     for (int index = 0; index < base.plan().vertices().size(); index++) {
       CheckpointAssembler vertex = readVertex(base, index);
       if (vertex.listMetadata().stream().anyMatch(SnapshotSections::hasChannelState)
+          || vertex.listMetadata().stream().anyMatch(SnapshotSections::hasPendingCalls)
           || (stateless && vertex.hasBufferedInput())) {
         return true;
       }

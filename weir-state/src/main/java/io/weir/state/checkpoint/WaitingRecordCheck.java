@@ -22,7 +22,7 @@ public record WaitingRecordCheck(
   public enum Storage {
     /** The blobs of a temporal join. */
     JOIN_BLOBS,
-    /** A reorder buffer or a sorter, if it has one. */
+    /** A reorder buffer, a sorter or the inputs of pending calls, if it has one of them. */
     INPUT_BUFFER,
     /** Windows or timers. The checkpoint's index does not show whether any is pending. */
     KEYED_STATE
@@ -47,8 +47,13 @@ public record WaitingRecordCheck(
               UpdateCheck.UNKNOWN_ORDER,
               vertex.id(),
               Storage.JOIN_BLOBS,
-              "results of a stateful function wait in join %s without their emission order, so a new consumer would get those of different input partitions in any order"
-                  .formatted(vertex.id())));
+              "results of a stateful function wait in %s %s without their emission order, so a new consumer would get those of different input partitions in any order"
+                  .formatted(
+                      previous.findOperator(vertex.id()) instanceof OperatorDescription.Keyed keyed
+                              && keyed.kind() == OperatorDescription.Kind.PROCESS
+                          ? "operator"
+                          : "join",
+                      vertex.id())));
     }
     for (String id : vertex.listOperatorIds()) {
       // One function has already decided on such a record, and another will decide on its copy.
@@ -112,7 +117,7 @@ public record WaitingRecordCheck(
       return "restore the savepoint with the JAR and the parameters that wrote it, and for one of release 0.3.0 or earlier also pass them with --previous-jar and --previous-param";
     }
     return awaitsVersions || check == UpdateCheck.UNKNOWN_ORDER
-        ? "repeat the command once the versions have passed all records"
+        ? "repeat the command once the versions have passed all records, and no call of a mapAsync is pending"
         : "keep the JAR and the parameters";
   }
 }

@@ -260,6 +260,7 @@ public final class JobTestDriver implements AutoCloseable {
       case Operation.Write<?> write ->
           new Operation.Write<>(
               outputs.computeIfAbsent(id, _ -> restoreOutput(id, loader)).createSink(write.sink()));
+      case Operation.MapAsync<?, ?> map -> BlockingCalls.wrapOperation(map);
       default -> operation;
     };
   }

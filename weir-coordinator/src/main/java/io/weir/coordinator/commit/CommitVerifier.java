@@ -1,5 +1,9 @@
 package io.weir.coordinator.commit;
 
+import java.util.function.Consumer;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.CheckpointLogs;
@@ -13,7 +17,27 @@ import org.jspecify.annotations.Nullable;
  * has replaced the store of a running worker, or the leader's own.
  */
 public abstract sealed class CommitVerifier permits StoreVerifier, LogVerifier {
-  static final long MISMATCH_RETRY_MILLIS = 2000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitVerifier.class);
+
+  private static final long MISMATCH_RETRY_MILLIS = 2000;
+
+  final LeadershipPeriod period;
+  final JobStore store;
+  final Deployment deployment;
+  private final long errorRetryMillis;
+
+  private boolean checking;
+  private long nextCheckMillis = Long.MIN_VALUE;
+  private @Nullable String evidence;
+  private @Nullable String storeError;
+
+  CommitVerifier(
+      LeadershipPeriod period, JobStore store, Deployment deployment, long errorRetryMillis) {
+    this.period = period;
+    this.store = store;
+    this.deployment = deployment;
+    this.errorRetryMillis = errorRetryMillis;
+  }
 
   public static CommitVerifier createVerifier(
       LeadershipPeriod period, JobStore store, Deployment deployment) {
@@ -29,10 +53,17 @@ public abstract sealed class CommitVerifier permits StoreVerifier, LogVerifier {
   abstract void verifyProposal(long committedId, CommitProposal proposal, Runnable listener);
 
   /** Returns why the attempt must not commit, or null. */
-  abstract @Nullable String getMismatch();
+  final @Nullable String getMismatch() {
+    return evidence == null
+        ? null
+        : evidence
+            + " in the leader's store, so a node writes to a copy of the store: give all nodes one store, and add to it the objects under jobs/ that only the other has";
+  }
 
   /** Returns why the last check has no result, or null. */
-  abstract @Nullable String getStoreError();
+  final @Nullable String getStoreError() {
+    return storeError;
+  }
 
   /** Returns the last proposal's references that the workers need not report again. */
   abstract List<String> listVerifiedNames();
@@ -49,12 +80,50 @@ public abstract sealed class CommitVerifier permits StoreVerifier, LogVerifier {
    */
   abstract boolean allowsFence(Runnable listener);
 
-  static String describeMismatch(String evidence) {
-    return evidence
-        + " in the leader's store, so a node writes to a copy of the store: give all nodes one store, and add to it the objects under jobs/ that only the other has";
+  /** Returns what the last successful check has found missing, or null. */
+  final @Nullable String getEvidence() {
+    return evidence;
   }
 
-  static String describeStoreError(Throwable failure) {
-    return "the leader cannot read the store: " + failure;
+  final void clearMismatch() {
+    evidence = null;
+    nextCheckMillis = Long.MIN_VALUE;
+  }
+
+  final boolean isChecking() {
+    return checking;
+  }
+
+  final boolean isCheckDue() {
+    return !checking && period.getMillis() >= nextCheckMillis;
+  }
+
+  /**
+   * Runs {@code check}, which returns the evidence of a mismatch. {@code listener} runs in the
+   * mailbox, with true if the check has succeeded and found none.
+   */
+  final void startCheck(
+      LeadershipPeriod.BlockingCall<Optional<String>> check, Consumer<Boolean> listener) {
+    checking = true;
+    var _ =
+        period
+            .callStore(check)
+            .whenCompleteAsync(
+                (found, failure) -> {
+                  checking = false;
+                  if (failure == null) {
+                    evidence = found.orElse(null);
+                  }
+                  storeError =
+                      failure == null ? null : "the leader cannot read the store: " + failure;
+                  nextCheckMillis = period.getMillis() + (failure == null ? 0 : errorRetryMillis);
+                  if (evidence != null) {
+                    nextCheckMillis = period.getMillis() + MISMATCH_RETRY_MILLIS;
+                    LOGGER.warn(
+                        "job={} does not commit: {}", deployment.job().name(), getMismatch());
+                  }
+                  listener.accept(failure == null && evidence == null);
+                },
+                period);
   }
 }

@@ -22,34 +22,24 @@ import org.slf4j.LoggerFactory;
  * waits for the store only if a worker had to use an object at once.
  */
 final class LogVerifier extends CommitVerifier {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogVerifier.class);
   private static final long ERROR_RETRY_MILLIS = 100;
   private static final long LOG_RETRY_MILLIS = 1000;
   private static final long PROBE_LIFETIME_MILLIS = 50;
   private static final String PROBE_ID = "leader";
 
-  private final LeadershipPeriod period;
-  private final JobStore store;
-  private final Deployment deployment;
   private final Set<String> foundNames = new HashSet<>();
   private List<StoreReference> references = List.of();
 
   /** Repeats the last call, whose proposal waits for the check in progress. */
   private @Nullable Runnable deferredCall;
 
-  private boolean checking;
   private boolean probing;
   private long probeExpiryMillis = Long.MIN_VALUE;
-  private long nextCheckMillis = Long.MIN_VALUE;
   private long nextLogCheckMillis = Long.MIN_VALUE;
   private String reachedLogId = LogBinding.NO_LOG;
-  private @Nullable String missingName;
-  private @Nullable String storeError;
 
   LogVerifier(LeadershipPeriod period, JobStore store, Deployment deployment) {
-    this.period = period;
-    this.store = store;
-    this.deployment = deployment;
+    super(period, store, deployment, ERROR_RETRY_MILLIS);
   }
 
   @Override
@@ -57,18 +47,18 @@ final class LogVerifier extends CommitVerifier {
     references = proposal.references();
     List<String> names = references.stream().map(StoreReference::objectName).toList();
     foundNames.retainAll(names);
-    if (missingName != null && !names.contains(missingName)) {
+    if (getEvidence() instanceof String evidence
+        && names.stream().map(LogVerifier::describeMissing).noneMatch(evidence::equals)) {
       // No checkpoint needs it any longer, so the collector may have deleted it.
-      missingName = null;
-      nextCheckMillis = Long.MIN_VALUE;
+      clearMismatch();
     }
     boolean commits =
         proposal.checkpointId() <= committedId
-            || (missingName == null && findFirstUnverifiedId() == StoreReference.ANNOUNCED);
+            || (getEvidence() == null && findFirstUnverifiedId() == StoreReference.ANNOUNCED);
     deferredCall =
-        commits || !checking ? null : () -> verifyProposal(committedId, proposal, listener);
+        commits || !isChecking() ? null : () -> verifyProposal(committedId, proposal, listener);
     List<String> unknownNames = names.stream().filter(name -> !foundNames.contains(name)).toList();
-    if (!unknownNames.isEmpty() && !checking && period.getMillis() >= nextCheckMillis) {
+    if (!unknownNames.isEmpty() && isCheckDue()) {
       checkStore(unknownNames, commits ? () -> {} : listener);
     }
     if (period.getMillis() >= nextLogCheckMillis && !names.stream().allMatch(this::reachesLogOf)) {
@@ -77,16 +67,6 @@ final class LogVerifier extends CommitVerifier {
     if (commits) {
       listener.run();
     }
-  }
-
-  @Override
-  @Nullable String getMismatch() {
-    return missingName == null ? null : describeMismatch("object=" + missingName + " is missing");
-  }
-
-  @Override
-  @Nullable String getStoreError() {
-    return storeError;
   }
 
   @Override
@@ -100,7 +80,7 @@ final class LogVerifier extends CommitVerifier {
   @Override
   long getMaxBaseId(long reportedId) {
     long firstId = findFirstUnverifiedId();
-    return missingName == null || firstId == StoreReference.ANNOUNCED
+    return getEvidence() == null || firstId == StoreReference.ANNOUNCED
         ? Long.MAX_VALUE
         : Math.max(reportedId, firstId - 1);
   }
@@ -145,37 +125,25 @@ final class LogVerifier extends CommitVerifier {
   }
 
   private void checkStore(List<String> names, Runnable listener) {
-    checking = true;
-    var _ =
-        period
-            .callStore(() -> ReferenceVerifier.findMissingObject(store.getObjectStore(), names))
-            .whenCompleteAsync(
-                (missing, failure) -> {
-                  checking = false;
-                  storeError = failure == null ? null : describeStoreError(failure);
-                  if (failure == null) {
-                    handleResult(names, missing, listener);
-                  } else {
-                    nextCheckMillis = period.getMillis() + ERROR_RETRY_MILLIS;
-                  }
-                  Runnable deferred = deferredCall;
-                  deferredCall = null;
-                  if (deferred != null) {
-                    deferred.run();
-                  }
-                },
-                period);
+    startCheck(
+        () ->
+            ReferenceVerifier.findMissingObject(store.getObjectStore(), names)
+                .map(LogVerifier::describeMissing),
+        verified -> {
+          if (verified) {
+            foundNames.addAll(names);
+            listener.run();
+          }
+          Runnable deferred = deferredCall;
+          deferredCall = null;
+          if (deferred != null) {
+            deferred.run();
+          }
+        });
   }
 
-  private void handleResult(List<String> names, Optional<String> missing, Runnable listener) {
-    missingName = missing.orElse(null);
-    if (missingName == null) {
-      foundNames.addAll(names);
-      listener.run();
-    } else {
-      nextCheckMillis = period.getMillis() + MISMATCH_RETRY_MILLIS;
-      LOGGER.warn("job={} does not commit: {}", deployment.job().name(), getMismatch());
-    }
+  private static String describeMissing(String objectName) {
+    return "object=" + objectName + " is missing";
   }
 
   private void checkLog() {

@@ -15,69 +15,35 @@ import org.slf4j.LoggerFactory;
 
 /** Looks for each checkpoint of a region without a checkpoint log in the leader's store. */
 final class StoreVerifier extends CommitVerifier {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StoreVerifier.class);
-
-  private final LeadershipPeriod period;
-  private final JobStore store;
-  private final Deployment deployment;
   private long verifiedId;
-  private long nextCheckMillis = Long.MIN_VALUE;
-  private @Nullable String mismatch;
-  private @Nullable String storeError;
 
   StoreVerifier(LeadershipPeriod period, JobStore store, Deployment deployment) {
-    this.period = period;
-    this.store = store;
-    this.deployment = deployment;
+    super(period, store, deployment, 0);
   }
 
   @Override
   void verifyProposal(long committedId, CommitProposal proposal, Runnable listener) {
     long proposedId = proposal.checkpointId();
-    if ((proposedId <= verifiedId && mismatch == null) || proposedId <= committedId) {
+    if ((proposedId <= verifiedId && getEvidence() == null) || proposedId <= committedId) {
       listener.run();
       return;
     }
-    if (period.getMillis() < nextCheckMillis) {
+    if (!isCheckDue()) {
       return;
     }
-    nextCheckMillis = Long.MAX_VALUE;
     long knownId = Math.max(Math.max(committedId, proposal.committedId()), verifiedId);
     // If the log has lost the attempt's commits, its earlier checkpoints are collected.
     long firstId =
         CheckpointIds.getAttempt(knownId) == deployment.attempt() ? knownId + 1 : proposedId;
-    boolean suspected = mismatch != null;
-    var _ =
-        period
-            .callStore(() -> findMissingObject(firstId, proposedId, suspected))
-            .whenCompleteAsync(
-                (evidence, failure) -> {
-                  storeError = failure == null ? null : describeStoreError(failure);
-                  if (failure == null) {
-                    mismatch = evidence.map(CommitVerifier::describeMismatch).orElse(null);
-                  }
-                  nextCheckMillis =
-                      mismatch == null
-                          ? Long.MIN_VALUE
-                          : period.getMillis() + MISMATCH_RETRY_MILLIS;
-                  if (mismatch != null) {
-                    LOGGER.warn("job={} does not commit: {}", deployment.job().name(), mismatch);
-                  } else if (failure == null) {
-                    verifiedId = Math.max(verifiedId, proposedId);
-                    listener.run();
-                  }
-                },
-                period);
-  }
-
-  @Override
-  @Nullable String getMismatch() {
-    return mismatch;
-  }
-
-  @Override
-  @Nullable String getStoreError() {
-    return storeError;
+    boolean suspected = getEvidence() != null;
+    startCheck(
+        () -> findMissingObject(firstId, proposedId, suspected),
+        verified -> {
+          if (verified) {
+            verifiedId = Math.max(verifiedId, proposedId);
+            listener.run();
+          }
+        });
   }
 
   @Override
@@ -87,7 +53,7 @@ final class StoreVerifier extends CommitVerifier {
 
   @Override
   long getMaxBaseId(long reportedId) {
-    return mismatch == null ? Long.MAX_VALUE : reportedId;
+    return getEvidence() == null ? Long.MAX_VALUE : reportedId;
   }
 
   @Override

@@ -4,11 +4,9 @@ import io.weir.coordinator.commit.BaseSearch;
 import io.weir.coordinator.commit.CommitLog;
 import io.weir.coordinator.commit.SharedSources;
 import io.weir.coordinator.health.CommitProgress;
-import io.weir.coordinator.health.CrashHistory;
 import io.weir.coordinator.health.LossDetector;
 import io.weir.coordinator.health.TaskReports;
 import io.weir.coordinator.period.LeadershipPeriod;
-import io.weir.coordinator.placement.MigrationPolicy;
 import io.weir.coordinator.planning.RegionChange;
 import io.weir.coordinator.region.RegionState.AwaitingRestart;
 import io.weir.coordinator.region.RegionState.AwaitingSiblings;
@@ -344,25 +342,18 @@ public final class RegionSupervisor {
       }
       failAttempt(createClusterError(loss.cause()));
     }
-    boolean stopping = job.findStopError() != null;
-    MigrationPolicy migration = attempt.getMigrationPolicy();
     if (state instanceof Running && !halts.hasRequest()) {
-      migration.evaluateLoad();
+      attempt.getMigrationPolicy().evaluateLoad();
     }
+    var policy =
+        new ReplacementPolicy(attempt, halts, job.findStopError() != null, this::allowsFence);
     if (state instanceof AwaitingRestart awaiting) {
-      if (period.getMillis() >= awaiting.restartMillis()
-          && (stopping || migration.hasEnoughWorkers())
-          && (CrashHistory.describesEnd(awaiting.failure().error()) || allowsFence())) {
+      if (policy.allowsRestart(awaiting, period.getMillis())) {
         replaceAttempt(false);
       }
-    } else if (stopping
-        || (hasOutlivedRequest() && migration.hasEnoughWorkers())
-        || (!halts.hasRequest() && attempt.prepareEvacuation() && allowsFence())) {
+    } else if (policy.requiresReplacement()) {
       replaceAttempt(false);
-    } else if (!halts.hasRequest()
-        && updateCount == 0
-        && attempt.prepareRebalancing()
-        && allowsFence()) {
+    } else if (updateCount == 0 && policy.requiresRebalancing()) {
       replaceAttempt(true);
     } else {
       attempt.runPeriodicChecks();
@@ -373,11 +364,6 @@ public final class RegionSupervisor {
   private boolean allowsFence() {
     return commitLog.isFenced(record.getRegionId())
         || attempt.getRoot().allowsFence(this::reconcileRegion);
-  }
-
-  /** Returns true if the attempt serves a request that has ended with an earlier leader. */
-  private boolean hasOutlivedRequest() {
-    return !attempt.isProcessing() && !halts.awaitsAuxiliaryAttempt();
   }
 
   /** Ends the attempt, and continues as the pending request demands. */

@@ -73,3 +73,16 @@ A second wrong guess was that the workers' memory is the only limit. A recovery 
 two leaders in turn ran out of memory, which ended the majority. The limit now applies to the region, and one recovery at a time may read more than 4 MiB. One pass over the log for each worker would have kept the higher limit, at a quadratic cost.
 
 Not solved: keyed state is flushed only to the store, so its deltas accumulate during an outage, up to the limit in the manual.
+
+## A leader that pauses during an outage
+
+**Problem.** Ratis steps down after a pause of its process, and a vote needs the store. So a pause of 0.5 s made the alerts wait for the end of the outage.
+
+| option | finding |
+| --- | --- |
+| a pre-vote needs the store | It keeps the followers from deposing the leader, but the leader steps down by itself. |
+| a higher threshold of Ratis's pause monitor | The leader still steps down once it has missed the majority for an election timeout, and the same setting delays its next candidacy. |
+| **the term outlasts Ratis's leadership** | Chosen. A commit needs only a majority without a later term in its witness, and a replica records a term before it votes. Appends wait until the term ends, which the first failed confirmation or a later term causes. |
+
+With a store that was silent for 40 s, a pause of the leader for 5 s cost 5,067 ms on four cores, and the output was exact. The election followed 2.6 s after the store's return, and cost 128 ms.
+Meanwhile the replicated log gets no commits, so a truncation of the topic in that time is detected only through the sinks' progress. A single coordinator elects itself again at once, and its adoption waits for the store.

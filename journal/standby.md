@@ -10,7 +10,7 @@ docs/benchmarks/failures.md has all runs after the change. Figures from *four co
 | what a standby is | A worker that repeats the preparation of a planned move without end. The attempt that follows is an ordinary one. | A second active copy needs no switch, but chunk boundaries depend on timing, so two copies cannot share a sink. |
 | where it is recorded | Nowhere. Its keepalives name the region, and every replica hears them. | In the region's record, each change of a standby would be a write to the store and the log. |
 | how loaded state continues | A store's entries are a function of its manifest and the concatenated bytes of its deltas. A later snapshot continues the load if its bytes begin with the applied ones. | Comparing checkpoint ids would need the lineage of attempts. Comparing only blob locations fails at once, since the log merges its small deltas, so the last 32 KiB are kept and compared. |
-| the collector | No pin. A round that loses the race fails, and the next one reads a later checkpoint. | A pin costs a PUT and a DELETE each second, and needs an expiry. |
+| the collector | No pin. A round that loses the race fails, and the next one reads a later checkpoint. | A pin costs a PUT and a DELETE each second, and needs an expiry. It would also save nothing: the collector deletes a delta only after it has left the log, and then the load restarts anyway. |
 | memory | Prepared state spills at three quarters of the budget, before running tasks pause. | Dropping it would load it again every round. |
 | placement | The leader places once, prepares, and uses that placement while its workers are available. | Placing again at the switch can choose other workers than those that have loaded. |
 
@@ -28,6 +28,32 @@ Heartbeats could not serve: they pass through a mailbox on the event loops, and 
   The candidate also writes a probe to the store. A vote needs the store, so during an outage its term deposed a briefly paused leader, and no successor could be elected.
 
 **Mistake.** The first verdict expired only the worker that it named. In a silent zone the region had two workers, and the second was replaced 2.9 s after the first. A verdict now expires every worker whose keepalive is overdue.
+
+### A starved worker
+
+A worker that ran a tenth of the time cost 1,522 ms, and its verdict came after 1.5 s. The heartbeats' stall score needs 1 s to reach its threshold, which one pause of any length must not reach.
+Half of the workers then had to be free of stalls for 3 s, which one collection pause undid.
+
+| option | finding |
+| --- | --- |
+| a lower threshold | One pause of 400 ms would move the region, although the silence timeout tolerates it. |
+| infer it from the keepalives' gaps | They grow only from 50 to 100 ms, like the jitter of a network. |
+| a starved worker withholds its keepalives | Needs no rule on the leader. But its next heartbeat makes it available again, and the controller's doubling delay would not limit a starvation that follows the region. |
+| **keepalives carry the score without its longest pause** | Chosen. It is another input of the same controller, with the standby as the witness. On four cores, the verdict came after 541 ms instead of 2,073. |
+
+The earlier verdict broke a case: the host's other workers had not yet reported their stalls, and kept their tasks. A starved worker is now also avoided if it reports after the verdict.
+
+## Cold coordinators
+
+These timelines had a log line for each request to S3 and Kafka, on four cores.
+
+| fault | timeline | cause | change |
+| --- | --- | --- | --- |
+| a silent leader | election at 502 ms, record written at 760, leading at 1,366 | The adoption read the checkpoint log, because the alert region's version was below the job's, as after lost entries. Any rollback of `main` leaves it so. This was the unexplained difference between 868 and 1,448 ms. | It compares the job's versions. The new leader led at 890 ms. |
+| a killed worker under a new leader | fence at 33 ms, first Kafka request at 466, deployment at 619 | The classes of Kafka's client. Only a leader that had verified a new binding had loaded them. | Each replica rehearses the reads of a recovery once. The deployment came at 307 ms. |
+| the same | 40 requests for one checkpoint object of 48 kB; the tasks ran after 172 ms | Each blob was a request. | A small object's blobs come with its index: 2 requests, and 104 ms. |
+
+A first leadership still defines about 670 classes, of which 390 are lambdas. Loading the coordinator's classes early would therefore gain little, and was not built.
 
 ## Loaded state was not the delay
 

@@ -1,16 +1,16 @@
 package io.weir.coordinator.commit;
 
-import java.util.function.Consumer;
-import java.util.Optional;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks that the leader could recover from a checkpoint before it commits. It could not if a copy

@@ -10,11 +10,8 @@ import io.weir.protocol.job.StoreReference;
 import io.weir.state.checkpoint.ReferenceVerifier;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Verifies a region with a checkpoint log. Its workers announce an object, and use it once this

@@ -9,9 +9,6 @@ import io.weir.protocol.job.Deployment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Looks for each checkpoint of a region without a checkpoint log in the leader's store. */
 final class StoreVerifier extends CommitVerifier {

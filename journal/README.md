@@ -31,6 +31,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Backlogs whose inputs are far apart in event time](input-alignment.md)
 - [Sliding windows, sessions, joins and timers](windows.md)
 - [Calendar windows and early results](calendar-windows.md)
+- [A time to live for map entries](expiring-maps.md)
 - [Wall-clock timers that wait for their input](wall-clock-timers.md)
 - [Asynchronous calls](async-calls.md)
 - [Records that wait for a temporal join](join-wait.md)

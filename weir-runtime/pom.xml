@@ -14,5 +14,10 @@
       <groupId>io.weir</groupId>
       <artifactId>weir-state</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.weir</groupId>
+      <artifactId>weir-store</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

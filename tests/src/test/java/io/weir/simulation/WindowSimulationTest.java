@@ -31,6 +31,11 @@ final class WindowSimulationTest {
         .runSimulation();
   }
 
+  @SeededTest(seedCount = 6)
+  void expiresMapEntriesUnderFaults(long seed) {
+    new Simulation(seed, directory, ExpiringMapJob::new).runSimulation();
+  }
+
   static Stream<Arguments> listCalendarCases() {
     return SeedRange.listSeeds(8)
         .boxed()

@@ -65,6 +65,11 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public long getRemovalTime() {
+    return directory.expiry.getRemovalTime(name).orElseThrow();
+  }
+
+  @Override
   public boolean getValue(long namespace, StateKey key, ByteWriter value) {
     Namespace found = lookUpNamespace(namespace);
     return found != null && found.layers.getValue(key, value);

@@ -41,6 +41,9 @@ public interface StateTable {
    */
   void enableExpiry();
 
+  /** Returns the time up to which expired values may be removed. Requires {@link #enableExpiry}. */
+  long getRemovalTime();
+
   /**
    * Returns false if the entry is absent. A list's value is its elements, oldest first, each after
    * its length as a varint.

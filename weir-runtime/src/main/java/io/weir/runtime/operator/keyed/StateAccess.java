@@ -33,6 +33,7 @@ final class StateAccess<V> {
 
   private final @Nullable Codec<?> mapKeyCodec;
   private final @Nullable ClearedMaps clearedMaps;
+  private final @Nullable ExpiringMaps<?, V> expiringMaps;
   private final CurrentRecord record;
 
   /** 0 if values do not expire. */
@@ -55,6 +56,10 @@ final class StateAccess<V> {
     if (timeToLiveMillis > 0) {
       table.enableExpiry();
     }
+    this.expiringMaps =
+        mapKeyCodec != null && timeToLiveMillis > 0
+            ? new ExpiringMaps<>(table, mapKeyCodec, codec, record, timeToLiveMillis)
+            : null;
   }
 
   /** Returns a reader of the entry, valid until the next call, or null if it is absent. */
@@ -139,7 +144,7 @@ final class StateAccess<V> {
 
   @SuppressWarnings("unchecked")
   <M> MapState<M, V> createMapState(long namespace, StateKey key) {
-    return new AdaptiveMapState<>(this, (Codec<M>) requireNonNull(mapKeyCodec), namespace, key);
+    return expiringMaps != null ? (MapState<M, V>) expiringMaps.createMapState(namespace, key) : new AdaptiveMapState<>(this, (Codec<M>) requireNonNull(mapKeyCodec), namespace, key);
   }
 
   ClearedMaps getClearedMaps() {

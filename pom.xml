@@ -26,6 +26,7 @@
     <module>weir-format-avro</module>
     <module>weir-format-protobuf</module>
     <module>weir-cli</module>
+    <module>examples/energy</module>
     <module>examples/grid</module>
     <module>examples/outages</module>
     <module>examples/scoring</module>

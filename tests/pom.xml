@@ -51,6 +51,12 @@
     </dependency>
     <dependency>
       <groupId>io.weir</groupId>
+      <artifactId>energy</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.weir</groupId>
       <artifactId>outages</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -35,6 +35,7 @@ class ModuleDependencyTest {
     "format.registry, api codec",
     "format.avro, api codec format.registry",
     "format.protobuf, api format.registry",
+    "examples.energy, api codec connector",
     "examples.grid, api codec connector format",
     "examples.outages, api codec connector",
     "examples.scoring, api codec connector",

@@ -2,14 +2,14 @@ package io.weir.runtime.operator.keyed;
 
 import static java.util.Objects.requireNonNull;
 
-import io.weir.state.ScratchBuffers;
-import io.weir.state.KeyHash;
-import io.weir.state.StateKey;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.api.state.MapState;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
+import io.weir.state.KeyHash;
+import io.weir.state.ScratchBuffers;
+import io.weir.state.StateKey;
 import io.weir.state.keyed.StateTable;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.weir.runtime.operator.keyed;
 
+import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
+import io.weir.runtime.record.Times;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
-import io.weir.api.io.Bytes;
-import io.weir.api.io.ByteWriter;
-import io.weir.api.io.ByteReader;
-import io.weir.runtime.record.Times;
 import io.weir.state.keyed.StateTable;
 import java.util.Arrays;
 

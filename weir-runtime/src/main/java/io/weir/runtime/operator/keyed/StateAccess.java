@@ -144,7 +144,9 @@ final class StateAccess<V> {
 
   @SuppressWarnings("unchecked")
   <M> MapState<M, V> createMapState(long namespace, StateKey key) {
-    return expiringMaps != null ? (MapState<M, V>) expiringMaps.createMapState(namespace, key) : new AdaptiveMapState<>(this, (Codec<M>) requireNonNull(mapKeyCodec), namespace, key);
+    return expiringMaps != null
+        ? (MapState<M, V>) expiringMaps.createMapState(namespace, key)
+        : new AdaptiveMapState<>(this, (Codec<M>) requireNonNull(mapKeyCodec), namespace, key);
   }
 
   ClearedMaps getClearedMaps() {

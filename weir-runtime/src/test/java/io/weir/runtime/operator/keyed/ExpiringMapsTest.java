@@ -2,40 +2,37 @@ package io.weir.runtime.operator.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.store.MemoryStore;
-import io.weir.state.file.StoredKey;
 import io.weir.api.io.Bytes;
-import io.weir.state.memory.Entry;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
-import java.io.IOException;
-import io.weir.state.memory.EntryCursor;
-import io.weir.state.keyed.StateTable;
-import io.weir.state.keyed.KeyedStore;
-import io.weir.state.checkpoint.StateBackend;
-import io.weir.state.checkpoint.JobStorage;
-import io.weir.state.StateKey;
-import io.weir.state.KeyedSnapshot;
-import io.weir.state.KeyHash;
-import io.weir.runtime.record.CurrentRecord;
-import io.weir.runtime.TestTasks;
-import io.weir.protocol.job.KeyGroupRange;
-import io.weir.protocol.concurrent.ThreadScheduler;
-import io.weir.codec.Codecs;
-import io.weir.api.store.ObjectStore;
-import io.weir.api.state.MapState;
 import io.weir.api.state.MapSpec;
+import io.weir.api.state.MapState;
+import io.weir.codec.Codecs;
+import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.job.KeyGroupRange;
+import io.weir.runtime.record.CurrentRecord;
+import io.weir.state.KeyHash;
+import io.weir.state.KeyedSnapshot;
+import io.weir.state.StateKey;
+import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.StateBackend;
+import io.weir.state.file.StoredKey;
+import io.weir.state.keyed.KeyedStore;
+import io.weir.state.memory.Entry;
+import io.weir.state.memory.EntryCursor;
+import io.weir.store.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares maps with a time to live to a model that never removes an expired mapping. */
 final class ExpiringMapsTest {
@@ -55,12 +52,7 @@ final class ExpiringMapsTest {
   @BeforeEach
   void openStorage(@TempDir Path directory) throws IOException {
     storage =
-        new StateBackend(
-                new MemoryStore(() -> {}),
-                directory,
-                256 << 20,
-                0,
-                scheduler)
+        new StateBackend(new MemoryStore(() -> {}), directory, 256 << 20, 0, scheduler)
             .openJob("job");
     openStore(List.of());
   }

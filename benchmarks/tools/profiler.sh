@@ -22,7 +22,7 @@ command_profilers() {
   wait "${pids[@]}"
 }
 
-start_profilers() { command_profilers start,event=cpu,interval=2ms,threads; }
+start_profilers() { command_profilers start,event=cpu,interval=2ms,threads,features=comptask; }
 
 # Writes NODE.collapsed, whose counts are nanoseconds, into the directory $1.
 stop_profilers() {

@@ -13,5 +13,5 @@ public interface EncodedValueMerger {
 
   /** See {@link InPlaceMerger#mergeValue}. */
   boolean mergeEncoded(
-      byte[] array, int start, byte[] addition, int additionStart, BinaryOperator<Object> merge);
+      ValueView stored, int start, byte[] addition, int additionStart, BinaryOperator<Object> merge);
 }

@@ -40,12 +40,14 @@ final class MergerCompiler {
   /** Reads the fields of one binary form in order. */
   private final class FieldReader {
     final Variable array;
+    final boolean isView;
     final Variable position;
     final List<Variable> starts = new ArrayList<>();
     final List<Variable> values = new ArrayList<>();
 
-    /** The array and its start are the parameters from {@code parameterIndex} on. */
-    FieldReader(int parameterIndex) {
+    /** The array or {@link ValueView}, and its start, are the parameters from that index on. */
+    FieldReader(int parameterIndex, boolean isView) {
+      this.isView = isView;
       array = method.getParameter(parameterIndex);
       position = method.getParameter(parameterIndex + 1);
     }
@@ -54,8 +56,12 @@ final class MergerCompiler {
       starts.add(method.declareVariable(int.class, position));
       values.add(
           method.declareVariable(
-              type, method.createCall(form.owner(), "get" + form.methodSuffix(), array, position)));
+              type, method.createCall(getOwner(form), "get" + form.methodSuffix(), array, position)));
       position.addConstant(form.byteCount());
+    }
+
+    Class<?> getOwner(NumberForm form) {
+      return isView ? ValueView.class : form.owner();
     }
 
     /** Moves past a string that is known to be {@code value}. */
@@ -134,7 +140,7 @@ final class MergerCompiler {
   }
 
   private void emitMergeValue() {
-    var stored = new FieldReader(0);
+    var stored = new FieldReader(0, false);
     Variable addition = method.getParameter(2);
     for (Field field : fields) {
       NumberForm form = field.form();
@@ -152,8 +158,8 @@ final class MergerCompiler {
   }
 
   private void emitMergeEncoded() {
-    var stored = new FieldReader(0);
-    var addition = new FieldReader(2);
+    var stored = new FieldReader(0, true);
+    var addition = new FieldReader(2, false);
     for (Field field : fields) {
       NumberForm form = field.form();
       if (form == null) {
@@ -196,7 +202,7 @@ final class MergerCompiler {
       } else {
         writes.add(
             method.createCall(
-                form.owner(),
+                stored.getOwner(form),
                 "put" + form.methodSuffix(),
                 stored.array,
                 stored.starts.get(index),

@@ -69,12 +69,11 @@ public final class StringForm {
 
   /** Returns the string at both positions, or null unless it is the same short one. */
   static @Nullable String readCommonString(
-      byte[] left, int leftStart, byte[] right, int rightStart) {
-    byte header = left[leftStart];
+      ValueView left, int leftStart, byte[] right, int rightStart) {
+    byte header = right[rightStart];
     return header > 0
             && (header & 1) == 1
-            && header == right[rightStart]
-            && Bytes.equalRanges(left, leftStart + 1, right, rightStart + 1, header >>> 1)
+            && left.containsRange(leftStart, right, rightStart, 1 + (header >>> 1))
         ? Utf8.createLatin1String(right, rightStart + 1, header >>> 1)
         : null;
   }

@@ -3,6 +3,7 @@ package io.weir.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,50 @@ final class InPlaceMergerTest {
           null);
 
   private record Row(int count, String first, boolean flag, double mean, String second, long sum) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record ArrayView(byte[] bytes) implements ValueView {
+    @Override
+    public int getLength() {
+      return bytes.length;
+    }
+
+    @Override
+    public byte getByte(int offset) {
+      return bytes[offset];
+    }
+
+    @Override
+    public int getInt(int offset) {
+      return Bytes.getInt(bytes, offset);
+    }
+
+    @Override
+    public long getLong(int offset) {
+      return Bytes.getLong(bytes, offset);
+    }
+
+    @Override
+    public void putByte(int offset, byte value) {
+      bytes[offset] = value;
+    }
+
+    @Override
+    public void putInt(int offset, int value) {
+      Bytes.putInt(bytes, offset, value);
+    }
+
+    @Override
+    public void putLong(int offset, long value) {
+      Bytes.putLong(bytes, offset, value);
+    }
+
+    @Override
+    public boolean containsRange(int offset, byte[] array, int arrayOffset, int length) {
+      return offset + length <= bytes.length
+          && Bytes.equalRanges(bytes, offset, array, arrayOffset, length);
+    }
+  }
 
   private final Random random = new Random(1);
 
@@ -100,7 +145,7 @@ final class InPlaceMergerTest {
       var encoded = new ByteWriter();
       encoded.writeByte(0);
       Codecs.forType(type).writeValue(type.cast(addition), encoded);
-      return merger.mergeEncoded(array, start, encoded.toByteArray(), 1, merge);
+      return merger.mergeEncoded(new ArrayView(array), start, encoded.toByteArray(), 1, merge);
     };
   }
 

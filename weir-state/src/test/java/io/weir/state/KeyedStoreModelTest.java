@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
+import io.weir.codec.ValueView;
+import io.weir.state.keyed.MergeOperator;
+import io.weir.api.io.Bytes;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,7 +137,10 @@ final class KeyedStoreModelTest {
     }
   }
 
-  /** Merges a batch in which keys repeat. A merge concatenates, unless the stored value is long. */
+  /**
+   * Merges a batch in which keys repeat. A merge adds the numbers of equally long values, replaces
+   * a long value, and concatenates others.
+   */
   private void mergeEntries(EntryId first) {
     int count = 1 + random.nextInt(6);
     var batch = new EntryBatch(count);
@@ -151,21 +158,46 @@ final class KeyedStoreModelTest {
           id,
           values,
           (stored, addition) ->
-              stored.size() > MAX_MERGED_LENGTH
+              stored.size() == addition.size()
+                  ? IntStream.range(0, stored.size())
+                      .mapToObj(position -> stored.get(position) + addition.get(position))
+                      .toList()
+                  : stored.size() > MAX_MERGED_LENGTH
                   ? addition
                   : Stream.concat(stored.stream(), addition.stream()).toList());
     }
     batch.startBatch(bytes.getArray(), count);
-    getTable(first)
-        .mergeValues(
-            first.namespace(),
-            batch,
-            (stored, addition) -> {
-              if (stored.getPosition() > MAX_MERGED_LENGTH * Integer.BYTES) {
-                stored.setPosition(0);
-              }
-              stored.writeBytes(addition.readBytes(addition.getRemaining()));
-            });
+    getTable(first).mergeValues(first.namespace(), batch, createMergeOperator(batch));
+  }
+
+  private static MergeOperator createMergeOperator(EntryBatch batch) {
+    return new MergeOperator() {
+      @Override
+      public void mergeValues(ByteWriter stored, ByteReader addition) {
+        if (stored.getPosition() == addition.getRemaining()) {
+          byte[] array = stored.getArray();
+          for (int offset = 0; offset < stored.getPosition(); offset += Integer.BYTES) {
+            Bytes.putInt(array, offset, Bytes.getInt(array, offset) + addition.readInt());
+          }
+          return;
+        }
+        if (stored.getPosition() > MAX_MERGED_LENGTH * Integer.BYTES) {
+          stored.setPosition(0);
+        }
+        stored.writeBytes(addition.readBytes(addition.getRemaining()));
+      }
+
+      @Override
+      public boolean mergeInPlace(ValueView stored, byte[] array, int start) {
+        if (stored.getLength() != batch.getValue().getRemaining()) {
+          return false;
+        }
+        for (int offset = 0; offset < stored.getLength(); offset += Integer.BYTES) {
+          stored.putInt(offset, stored.getInt(offset) + Bytes.getInt(array, start + offset));
+        }
+        return true;
+      }
+    };
   }
 
   private void checkEntry(EntryId id) {

@@ -81,6 +81,7 @@ final class CompilerOptions {
           "state.keyed.Drain::pollEntry",
           "state.keyed.Layers::getValue",
           "state.keyed.Namespace::appendElements",
+          "state.keyed.Namespace::mergeCopy",
           "state.keyed.Namespace::mergeValues",
           "state.keyed.Namespace::writeValue",
           "state.memory.HashIndex::insertSlot",

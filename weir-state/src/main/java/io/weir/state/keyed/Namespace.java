@@ -12,6 +12,7 @@ import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.NativeEntry;
+import io.weir.state.memory.NativeValueView;
 import io.weir.state.memory.UndoLog;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -68,27 +69,42 @@ final class Namespace {
   void mergeValues(EntryBatch batch, MergeOperator operator) {
     MemoryTable table = prepareWrite();
     long[] candidates = layers.prefetchTables(batch.hashes, batch.getCount());
-    ByteWriter value = directory.reads.getValueBuffer();
+    NativeValueView stored = directory.reads.valueView;
     while (batch.advance()) {
       StateKey key = batch.getKey();
       long address = candidates[batch.getIndex()];
-      if (!MemoryTable.isEntryOf(address, key)) {
+      if (MemoryTable.hasValueOf(address, key) && !layers.drain.coversKey(key)) {
+        recordReplacement(table, address, key);
+        stored.wrapEntry(address);
+        if (operator.mergeInPlace(stored, key.array, key.offset + key.length)) {
+          layers.recentLookupCount++;
+          continue;
+        }
+      } else {
         address = table.findEntry(key);
       }
-      ByteReader addition = batch.getValue();
-      value.setPosition(0);
-      if (layers.readValue(address, key, value)) {
-        operator.mergeValues(value, addition);
-      } else {
-        value.writeBytes(addition.getArray(), addition.getPosition(), addition.getRemaining());
-      }
-      replaceEntry(table, address, key, Entry.PUT, value.getArray(), 0, value.getPosition());
+      mergeCopy(table, address, batch, operator);
       if (directory.mustSpill()) {
         table = prepareWrite();
         Arrays.fill(candidates, MemoryTable.NO_ENTRY);
       }
     }
     directory.reads.recycleValueBuffer();
+  }
+
+  /** Merges the current entry of {@code batch} into a copy of its key's value from any layer. */
+  private void mergeCopy(MemoryTable table, long address, EntryBatch batch, MergeOperator operator) {
+    StateKey key = batch.getKey();
+    ByteReader addition = batch.getValue();
+    ByteWriter value = directory.reads.getValueBuffer();
+    value.setPosition(0);
+    if (layers.readValue(address, key, value)) {
+      operator.mergeValues(value, addition);
+      replaceEntry(table, address, key, Entry.PUT, value.getArray(), 0, value.getPosition());
+    } else {
+      replaceEntry(
+          table, address, key, Entry.PUT, key.array, addition.getPosition(), addition.getRemaining());
+    }
   }
 
   void removeEntry(StateKey key) {
@@ -332,6 +348,17 @@ final class Namespace {
     long written = table.writeEntry(address, key, kind, 0, array, offset, length);
     trackEntry(table, written);
     countAllocation(address, written);
+  }
+
+  /** Precedes a change of an entry's value that keeps its address. */
+  private void recordReplacement(MemoryTable table, long address, StateKey key) {
+    if (!ChangedEntries.containsEntry(address)) {
+      UndoLog undoLog = openUndoLog();
+      if (undoLog != null) {
+        undoLog.recordEntry(address, key);
+      }
+      trackEntry(table, address);
+    }
   }
 
   private void countAllocation(long previousAddress, long address) {

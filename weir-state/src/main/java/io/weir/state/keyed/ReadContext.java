@@ -7,6 +7,7 @@ import io.weir.state.memory.Entry;
 import io.weir.state.memory.MemoryTable;
 import io.weir.state.memory.NativeEntry;
 import io.weir.state.memory.NativeLists;
+import io.weir.state.memory.NativeValueView;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -21,6 +22,7 @@ final class ReadContext {
   final PendingReads prefetches = new PendingReads();
   final PendingReads readAheads = new PendingReads();
   final ValueMerger merger = new ValueMerger();
+  final NativeValueView valueView = new NativeValueView();
   private final SequencedSet<Layers> reading = new LinkedHashSet<>();
   private ByteWriter entryBytes = new ByteWriter();
   private ByteWriter valueBuffer = new ByteWriter();

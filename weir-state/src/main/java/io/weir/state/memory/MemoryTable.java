@@ -60,7 +60,7 @@ public final class MemoryTable {
    * Loads the slots and then the entries of these hashes, in loops whose cache misses overlap.
    *
    * @param candidates receives for each hash the address of the entry that probably has it, or
-   *     {@link #NO_ENTRY}; see {@link #isEntryOf}
+   *     {@link #NO_ENTRY}; see {@link #hasValueOf}
    */
   public void prefetchEntries(long[] hashes, int count, long[] candidates) {
     long sum = 0;
@@ -83,10 +83,13 @@ public final class MemoryTable {
     loadedSum += sum;
   }
 
-  /** Returns true if a result of {@link #prefetchEntries} is still the entry of {@code key}. */
-  public static boolean isEntryOf(long candidate, StateKey key) {
+  /**
+   * Returns true if a result of {@link #prefetchEntries} is still the entry of {@code key}, and is
+   * an {@link Entry#PUT}.
+   */
+  public static boolean hasValueOf(long candidate, StateKey key) {
     return candidate != NO_ENTRY
-        && NativeEntry.getKind(candidate) != Entry.ABSENT
+        && NativeEntry.getKind(candidate) == Entry.PUT
         && NativeEntry.hasKey(candidate, key);
   }
 

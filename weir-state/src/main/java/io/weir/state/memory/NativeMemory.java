@@ -145,13 +145,27 @@ public final class NativeMemory {
         : ADDRESS_SPACE.get(ValueLayout.JAVA_BYTE, address);
   }
 
+  static void putByte(long address, byte value) {
+    if (UNCHECKED) {
+      UnsafeApi.putByte(null, address, value);
+    } else {
+      ADDRESS_SPACE.set(ValueLayout.JAVA_BYTE, address, value);
+    }
+  }
+
   static boolean equalBytes(long address, byte[] array, int offset, int length) {
-    if (length < Long.BYTES) {
+    if (length < Integer.BYTES) {
       int difference = 0;
       for (int index = 0; index < length; index++) {
         difference |= getByte(address + index) ^ array[offset + index];
       }
       return difference == 0;
+    }
+    if (length < Long.BYTES) {
+      int last = length - Integer.BYTES;
+      return ((getInt(address) ^ Bytes.getInt(array, offset))
+              | (getInt(address + last) ^ Bytes.getInt(array, offset + last)))
+          == 0;
     }
     int last = length - Long.BYTES;
     long difference =

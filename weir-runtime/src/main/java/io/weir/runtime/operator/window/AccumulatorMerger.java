@@ -5,6 +5,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.codec.EncodedValueMerger;
+import io.weir.codec.ValueView;
 import io.weir.runtime.record.VersionedCodec;
 import io.weir.state.keyed.MergeOperator;
 import java.util.function.BinaryOperator;
@@ -33,17 +34,14 @@ final class AccumulatorMerger implements MergeOperator {
   }
 
   @Override
-  public void mergeValues(ByteWriter stored, ByteReader addition) {
-    byte[] array = stored.getArray();
-    int start = addition.getPosition();
-    if (array[0] != currentSchema
-        || addition.getArray()[start] != currentSchema
-        || !merger.mergeEncoded(array, 1, addition.getArray(), start + 1, mergeAccumulators)) {
-      mergeDecoded(stored, addition);
-    }
+  public boolean mergeInPlace(ValueView stored, byte[] array, int start) {
+    return array[start] == currentSchema
+        && stored.getByte(0) == currentSchema
+        && merger.mergeEncoded(stored, 1, array, start + 1, mergeAccumulators);
   }
 
-  private void mergeDecoded(ByteWriter stored, ByteReader addition) {
+  @Override
+  public void mergeValues(ByteWriter stored, ByteReader addition) {
     byte[] array = stored.getArray();
     Object value = codec.readValue(new ByteReader(array).wrapRange(array, 0, stored.getPosition()));
     Object merged = mergeAccumulators.apply(value, codec.readValue(addition));

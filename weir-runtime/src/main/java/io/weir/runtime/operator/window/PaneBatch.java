@@ -30,6 +30,9 @@ final class PaneBatch {
   private int groupCount;
   private long remainingBits;
 
+  /** The records that {@code entries} has. A batch of one pane fills it only once. */
+  private long loadedBits;
+
   PaneBatch(PaneAssigner assigner) {
     this.assigner = assigner;
   }
@@ -38,6 +41,7 @@ final class PaneBatch {
   void peekRecords(RecordCursor cursor) {
     recordCount = cursor.peekBatch(records);
     array = cursor.getArray();
+    loadedBits = 0;
     for (int index = 0; index < recordCount; index++) {
       panes[index] = assigner.findPane(records.timestamps[index]);
     }
@@ -66,9 +70,18 @@ final class PaneBatch {
       groupBits |= (panes[index] == panes[first] ? 1L : 0) << index;
     }
     remainingBits &= ~groupBits;
+    if (groupBits != loadedBits) {
+      loadEntries(groupBits);
+    }
+    entries.startBatch(array, Long.bitCount(groupBits));
+    return true;
+  }
+
+  private void loadEntries(long groupBits) {
+    loadedBits = groupBits;
     int count = 0;
-    for (; groupBits != 0; groupBits &= groupBits - 1) {
-      int index = Long.numberOfTrailingZeros(groupBits);
+    for (long bits = groupBits; bits != 0; bits &= bits - 1) {
+      int index = Long.numberOfTrailingZeros(bits);
       recordIndexes[count] = index;
       entries.setEntry(
           count++,
@@ -77,8 +90,6 @@ final class PaneBatch {
           records.valueStarts[index],
           records.valueEnds[index]);
     }
-    entries.startBatch(array, count);
-    return true;
   }
 
   long getPane() {

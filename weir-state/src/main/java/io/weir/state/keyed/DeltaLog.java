@@ -125,9 +125,14 @@ final class DeltaLog {
   }
 
   void finishSection() {
+    finishSection(EntryPacking.prepareEntries(buffer, entriesStart));
+  }
+
+  /** Ends a section whose entries are as after {@link EntryPacking#prepareEntries}. */
+  void finishSection(int[] entryStarts) {
     int end = buffer.getPosition();
     int byteCount =
-        EntryPacking.packEntries(buffer, entriesStart) ? DeltaSection.PACKED : end - entriesStart;
+        EntryPacking.packEntries(buffer, entryStarts) ? DeltaSection.PACKED : end - entriesStart;
     Bytes.putInt(buffer.getArray(), entriesStart - Integer.BYTES, byteCount);
     savedBytes += end - buffer.getPosition();
     if (buffer.getPosition() >= BLOB_BYTES) {

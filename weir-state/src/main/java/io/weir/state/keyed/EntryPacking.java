@@ -4,7 +4,6 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.state.KeyHash;
-import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
 import org.agrona.collections.IntArrayList;
 
@@ -45,23 +44,35 @@ abstract sealed class EntryPacking {
   }
 
   /**
-   * Replaces the entries from {@code start} to the position of {@code buffer} with their packed
-   * form. Returns false, and changes nothing, if they are too few.
+   * Toggles the hashes of the entries from {@code start} to the position of {@code buffer}, and
+   * returns the start of each.
    */
-  static boolean packEntries(ByteWriter buffer, int start) {
+  static int[] prepareEntries(ByteWriter buffer, int start) {
     byte[] array = buffer.getArray();
-    int end = buffer.getPosition();
     var starts = new IntArrayList();
     var entry = new Entry();
-    for (int position = start; position < end; position = entry.wrapEntry(array, position)) {
+    for (int position = start; position < buffer.getPosition(); position = entry.wrapEntry(array, position)) {
       starts.addInt(position);
+      Entry.toggleHash(array, position);
     }
-    if (starts.size() < MIN_GROUP_SIZE) {
+    return starts.toIntArray();
+  }
+
+  /**
+   * Replaces the prepared entries at the end of {@code buffer} with their packed form. If they are
+   * too few, it restores their hashes and returns false.
+   */
+  static boolean packEntries(ByteWriter buffer, int[] starts) {
+    byte[] array = buffer.getArray();
+    if (starts.length < MIN_GROUP_SIZE) {
+      toggleHashes(array, starts);
       return false;
     }
-    buffer.writeInt(starts.size());
+    int start = starts[0];
+    int end = buffer.getPosition();
+    buffer.writeInt(starts.length);
     buffer.writeInt(end - start);
-    new Packer(array, starts.size(), buffer).writeEntries(starts.toIntArray());
+    new Packer(array, starts.length, buffer).writeEntries(starts);
     int packedBytes = buffer.getPosition() - end;
     System.arraycopy(buffer.getArray(), end, buffer.getArray(), start, packedBytes);
     buffer.setPosition(start + packedBytes);
@@ -87,12 +98,9 @@ abstract sealed class EntryPacking {
 
   abstract void transferBytes(int start, int length);
 
-  /** Its own inverse. */
-  final void toggleHashes(int[] starts) {
+  private static void toggleHashes(byte[] array, int[] starts) {
     for (int start : starts) {
-      entry.wrapEntry(array, start);
-      StateKey key = entry.key;
-      Bytes.putLong(array, start, key.hash ^ KeyHash.computeHash(array, key.offset, key.length));
+      Entry.toggleHash(array, start);
     }
   }
 
@@ -146,7 +154,6 @@ abstract sealed class EntryPacking {
     }
 
     void writeEntries(int[] starts) {
-      toggleHashes(starts);
       transferColumn(starts, starts.length, LENGTHS_OFFSET, -1);
       transferColumn(starts, starts.length, 0, -1);
       transferGroups(starts);
@@ -155,11 +162,15 @@ abstract sealed class EntryPacking {
     /** In Gray code, the high bits of small numbers of either sign do not vary. */
     @Override
     void transferColumn(int[] starts, int count, int offset, long validMask) {
-      long firstWord = Bytes.getLong(array, starts[0] + offset) & validMask;
+      for (int index = 0; index < count; index++) {
+        words[index] = Bytes.getLong(array, starts[index] + offset);
+      }
+      long firstWord = words[0] & validMask;
       long plainMask = 0;
       long grayMask = 0;
+      // Without the indexed loads, the JIT compiler vectorizes this loop.
       for (int index = 0; index < count; index++) {
-        long word = (Bytes.getLong(array, starts[index] + offset) & validMask) ^ firstWord;
+        long word = (words[index] & validMask) ^ firstWord;
         words[index] = word;
         plainMask |= word;
         grayMask |= word ^ (word << 1);
@@ -170,19 +181,22 @@ abstract sealed class EntryPacking {
       output.writeByte(grayCoded ? 1 : 0);
       output.writeLong(firstWord);
       output.writeLong(mask);
+      for (int index = 0; grayCoded && index < count; index++) {
+        words[index] ^= words[index] << 1;
+      }
       if (mask != 0) {
-        writeBits(count, mask, grayCoded ? -1 : 0);
+        writeBits(count, mask);
       }
     }
 
-    private void writeBits(int count, long mask, long grayBits) {
+    private void writeBits(int count, long mask) {
       byte[] target = output.getArray();
       int position = output.getPosition();
       int width = Long.bitCount(mask);
       long pending = 0;
       int pendingWidth = 0;
       for (int index = 0; index < count; index++) {
-        long bits = Long.compress(words[index] ^ ((words[index] << 1) & grayBits), mask);
+        long bits = Long.compress(words[index], mask);
         pending |= bits << pendingWidth;
         if (pendingWidth + width >= Long.SIZE) {
           Bytes.putLong(target, position, pending);
@@ -225,7 +239,7 @@ abstract sealed class EntryPacking {
       }
       transferColumn(starts, starts.length, 0, -1);
       transferGroups(starts);
-      toggleHashes(starts);
+      toggleHashes(array, starts);
     }
 
     @Override

@@ -276,9 +276,9 @@ final class Namespace {
 
   private void writeEntries(ChangedEntries entries, DeltaLog.@Nullable Owner owner) {
     DeltaLog log = directory.log;
-    for (; entries.hasNextEntry(); log.finishSection()) {
+    while (entries.hasNextEntry()) {
       ByteWriter section = startSection(null, owner);
-      entries.copyEntries(section, log.getSectionLimit());
+      log.finishSection(entries.copyEntries(section, log.getSectionLimit()));
     }
     replaced = null;
     layers.markUnflushed();

@@ -87,12 +87,29 @@ public final class ChangedEntries {
     return false;
   }
 
-  /** Moves entries to {@code output}, until that has reached {@code limit}. */
-  public void copyEntries(ByteWriter output, int limit) {
+  /**
+   * Moves entries to {@code output}, until that has reached {@code limit}, and returns the start of
+   * each. Their hashes are {@link Entry#toggleHash toggled}.
+   */
+  public int[] copyEntries(ByteWriter output, int limit) {
+    var starts = new int[BATCH_SIZE];
+    int count = 0;
     while (output.getPosition() < limit && hasNextEntry()) {
-      NativeEntry.copyEntry(addresses[visitedCount], output);
-      removeEntry(addresses[visitedCount++]);
+      if (count + BATCH_SIZE > starts.length) {
+        starts = Arrays.copyOf(starts, 2 * starts.length);
+      }
+      int index = visitedCount;
+      for (; index < loadedCount && output.getPosition() < limit; index++) {
+        long address = addresses[index];
+        if (isSelected(address)) {
+          starts[count++] = output.getPosition();
+          NativeEntry.copyWithToggledHash(address, output);
+          removeEntry(address);
+        }
+      }
+      visitedCount = index;
     }
+    return Arrays.copyOf(starts, count);
   }
 
   /** Removes the remaining entries. It must precede the next set of the same table. */

@@ -4,6 +4,7 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import java.util.Arrays;
 
@@ -107,6 +108,16 @@ public final class Entry {
       input.skipBytes(input.readVarInt());
     }
     return count;
+  }
+
+  /**
+   * Replaces the hash of the entry at {@code start} with its XOR with the {@link KeyHash} of the
+   * key, which is 0 unless the key is derived. It is its own inverse.
+   */
+  public static void toggleHash(byte[] array, int start) {
+    int keyLength = Bytes.getInt(array, start + KEY_LENGTH) & KEY_LENGTH_MASK;
+    long keyHash = KeyHash.computeHash(array, start + HEADER_BYTES, keyLength);
+    Bytes.putLong(array, start, Bytes.getLong(array, start) ^ keyHash);
   }
 
   /** Points this view at the entry at {@code start}, and returns the index after it. */

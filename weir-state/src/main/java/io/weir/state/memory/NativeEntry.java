@@ -73,6 +73,31 @@ public final class NativeEntry {
 
   /** Like {@link #copyEntry}, with only the first {@code valueLength} bytes of the value. */
   static void copyPrefix(long address, int valueLength, ByteWriter output) {
+    int start = output.getPosition();
+    copyWithoutHash(address, valueLength, output);
+    byte[] array = output.getArray();
+    int header = NativeMemory.getInt(address);
+    Bytes.putLong(
+        array,
+        start,
+        (header & HAS_HASH) == 0
+            ? KeyHash.computeHash(array, start + Entry.HEADER_BYTES, getKeyLength(address))
+            : NativeMemory.getLong(address + getKeyOffset(header) - Long.BYTES));
+  }
+
+  /** Like {@link #copyEntry} followed by {@link Entry#toggleHash}, mostly without hashing. */
+  static void copyWithToggledHash(long address, ByteWriter output) {
+    int start = output.getPosition();
+    if ((NativeMemory.getInt(address) & HAS_HASH) == 0) {
+      copyWithoutHash(address, getValueLength(address), output);
+      Bytes.putLong(output.getArray(), start, 0);
+    } else {
+      copyEntry(address, output);
+      Entry.toggleHash(output.getArray(), start);
+    }
+  }
+
+  private static void copyWithoutHash(long address, int valueLength, ByteWriter output) {
     int header = NativeMemory.getInt(address);
     int keyLength = getKeyLength(address);
     long keyAddress = address + getKeyOffset(header);
@@ -82,12 +107,6 @@ public final class NativeEntry {
     NativeMemory.readBytes(keyAddress, keyLength + valueLength, array, keyStart);
     Bytes.putInt(array, start + Entry.VALUE_LENGTH, valueLength);
     Bytes.putInt(array, start + Entry.KEY_LENGTH, (header & KIND_MASK) << 24 | keyLength);
-    Bytes.putLong(
-        array,
-        start,
-        (header & HAS_HASH) == 0
-            ? KeyHash.computeHash(array, keyStart, keyLength)
-            : NativeMemory.getLong(keyAddress - Long.BYTES));
     output.setPosition(keyStart + keyLength + valueLength);
   }
 

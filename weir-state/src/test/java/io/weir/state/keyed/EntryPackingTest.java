@@ -24,7 +24,7 @@ final class EntryPackingTest {
       buffer.setPosition(start);
       writeRandomEntries(random, buffer);
       byte[] expected = Arrays.copyOfRange(buffer.getArray(), start, buffer.getPosition());
-      boolean packed = EntryPacking.packEntries(buffer, start);
+      boolean packed = EntryPacking.packEntries(buffer, EntryPacking.prepareEntries(buffer, start));
       var input =
           new ByteReader().wrapRange(buffer.getArray(), start, buffer.getPosition() - start);
       assertThat(packed ? EntryPacking.unpackEntries(input) : input.readBytes(expected.length))
@@ -49,7 +49,7 @@ final class EntryPackingTest {
       writeEntry(
           key, KeyHash.computeHash(key, 0, key.length), Entry.PUT, value.toByteArray(), buffer);
     }
-    assertThat(EntryPacking.packEntries(buffer, 0)).isTrue();
+    assertThat(EntryPacking.packEntries(buffer, EntryPacking.prepareEntries(buffer, 0))).isTrue();
     assertThat(buffer.getPosition()).isLessThan(7 * entryCount);
   }
 
@@ -62,7 +62,7 @@ final class EntryPackingTest {
       var buffer = new ByteWriter();
       writeRandomEntries(random, buffer);
       int expectedLength = buffer.getPosition();
-      if (!EntryPacking.packEntries(buffer, 0)) {
+      if (!EntryPacking.packEntries(buffer, EntryPacking.prepareEntries(buffer, 0))) {
         continue;
       }
       byte[] packed = buffer.toByteArray();

@@ -115,7 +115,9 @@ final class MemoryTableModelTest {
   private static void checkDelta(ChangedEntries changed, TreeMap<StateKey, byte[]> expected) {
     var output = new ByteWriter();
     while (changed.hasNextEntry()) {
-      changed.copyEntries(output, output.getPosition() + 5000);
+      for (int start : changed.copyEntries(output, output.getPosition() + 5000)) {
+        Entry.toggleHash(output.getArray(), start);
+      }
     }
     var copied = new ArrayList<String>();
     var entry = new Entry();

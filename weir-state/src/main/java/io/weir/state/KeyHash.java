@@ -24,6 +24,16 @@ public final class KeyHash {
     return mixWords(hash ^ lastWord, 0);
   }
 
+  /** Returns the hash of {@code first} followed by {@code rest}, which has at least 8 bytes. */
+  public static long computePrefixedHash(byte first, byte[] rest) {
+    long firstWord = (first & 0xFF) | Bytes.getLong(rest, 0) << Byte.SIZE;
+    long hash = foldProduct((rest.length + 2) * MULTIPLIER_B ^ firstWord, MULTIPLIER_A);
+    for (int position = Long.BYTES - 1; rest.length - position > Long.BYTES; position += Long.BYTES) {
+      hash = foldProduct(hash ^ Bytes.getLong(rest, position), MULTIPLIER_A);
+    }
+    return mixWords(hash ^ Bytes.getLong(rest, rest.length - Long.BYTES), 0);
+  }
+
   /** Returns a word that identifies a range among those of its {@code length}, which is below 8. */
   public static long packShortRange(byte[] array, int offset, int length) {
     if (length >= Integer.BYTES) {

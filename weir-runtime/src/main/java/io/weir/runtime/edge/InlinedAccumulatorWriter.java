@@ -6,6 +6,7 @@ import io.weir.api.Aggregation;
 import io.weir.api.function.RecordContext;
 import io.weir.api.io.ByteWriter;
 import io.weir.codec.Codecs;
+import io.weir.codec.StringForm;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.RecordEncoder;
@@ -58,16 +59,27 @@ final class InlinedAccumulatorWriter implements AccumulatorWriter {
 
   @Override
   public void writeAccumulator(Object key, Object accumulator) {
-    keyBytes.setPosition(0);
-    var _ = keyWriter.apply(key, keyBytes);
-    long hash = KeyHash.computeHash(keyBytes.getArray(), 0, keyBytes.getPosition());
+    long hash = computeKeyHash(key);
     OutputChannel channel = edge.selectChannel(hash);
     ByteWriter batch = channel.getBatch();
-    int start = Records.startRecord(batch, record, keyBytes.getArray(), 0, keyBytes.getPosition());
+    int start = Records.startKey(batch, record);
+    var _ = keyWriter.apply(key, batch);
+    Records.finishKey(batch, start);
     valueCodec.writeSchemaIndex(batch);
     var _ = valueWriter.apply(accumulator, batch);
     Records.finishRecord(batch, start);
     edge.finishRecord(channel);
     edge.sampleKey(hash);
+  }
+
+  /** A load from a string's fresh encoding would span two stores, and wait for all earlier ones. */
+  private long computeKeyHash(Object key) {
+    byte[] latin1 = key instanceof String text ? StringForm.getShortBytes(text) : null;
+    if (latin1 != null && latin1.length >= Long.BYTES) {
+      return KeyHash.computePrefixedHash(StringForm.createShortHeader(latin1), latin1);
+    }
+    keyBytes.setPosition(0);
+    var _ = keyWriter.apply(key, keyBytes);
+    return KeyHash.computeHash(keyBytes.getArray(), 0, keyBytes.getPosition());
   }
 }

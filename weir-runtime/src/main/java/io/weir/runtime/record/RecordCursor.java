@@ -149,6 +149,7 @@ public final class RecordCursor {
   public int peekBatch(RecordBatch batch) {
     int count = 0;
     int next = position;
+    batch.loadRange(array, position, end);
     for (; next < end && count < batch.hashes.length; next += Records.getLength(array, next)) {
       if (Records.getTimestamp(array, next) < minTimestamp
           || Records.getLogTime(array, next) < minLogTime) {

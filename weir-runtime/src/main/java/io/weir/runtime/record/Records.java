@@ -41,20 +41,33 @@ public final class Records {
    */
   public static int startRecord(
       ByteWriter output, CurrentRecord record, byte[] key, int keyOffset, int keyLength) {
-    if (keyLength > MAX_KEY_BYTES) {
-      throw new IllegalArgumentException(
-          "keyBytes=" + keyLength + " exceeds the limit of " + MAX_KEY_BYTES);
-    }
+    int start = startKey(output, record);
+    output.writeBytes(key, keyOffset, keyLength);
+    finishKey(output, start);
+    return start;
+  }
+
+  /** Appends a header. The caller appends the key, and passes the result to {@link #finishKey}. */
+  public static int startKey(ByteWriter output, CurrentRecord record) {
     int start = output.getPosition();
-    byte[] array = output.reserveBytes(KEY + keyLength);
+    byte[] array = output.reserveBytes(KEY);
     Bytes.putInt(array, start + ORIGIN, record.origin);
     Bytes.putLong(array, start + OFFSET, record.offset);
     Bytes.putLong(array, start + TIMESTAMP, record.timestamp);
     Bytes.putLong(array, start + LOG_TIME, record.logTime);
-    Bytes.putShort(array, start + KEY_LENGTH, (short) keyLength);
-    System.arraycopy(key, keyOffset, array, start + KEY, keyLength);
-    output.setPosition(start + KEY + keyLength);
+    output.setPosition(start + KEY);
     return start;
+  }
+
+  /** Continues like {@link #startRecord}. It removes the record if its key is too long. */
+  public static void finishKey(ByteWriter output, int start) {
+    int keyLength = output.getPosition() - start - KEY;
+    if (keyLength > MAX_KEY_BYTES) {
+      output.setPosition(start);
+      throw new IllegalArgumentException(
+          "keyBytes=" + keyLength + " exceeds the limit of " + MAX_KEY_BYTES);
+    }
+    Bytes.putShort(output.getArray(), start + KEY_LENGTH, (short) keyLength);
   }
 
   /** Starts a record that consists of its length and its value. */

@@ -1,4 +1,4 @@
-# Sourced after common.sh: samples all threads of the cluster's processes with async-profiler, kernel frames included.
+# Sourced after common.sh: samples all threads of the cluster's processes with async-profiler.
 
 profiler_version=4.2
 profiler_library=$weir_root/target/async-profiler-$profiler_version.so
@@ -22,7 +22,8 @@ command_profilers() {
   wait "${pids[@]}"
 }
 
-start_profilers() { command_profilers start,event=cpu,interval=2ms,threads,features=comptask; }
+# A sample includes its system call. With event=cpu, each context switch would cost much more.
+start_profilers() { command_profilers start,event=ctimer,interval=4ms,threads,features=comptask; }
 
 # Writes NODE.collapsed, whose counts are nanoseconds, into the directory $1.
 stop_profilers() {

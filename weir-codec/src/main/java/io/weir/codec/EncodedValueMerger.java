@@ -13,5 +13,9 @@ public interface EncodedValueMerger {
 
   /** See {@link InPlaceMerger#mergeValue}. */
   boolean mergeEncoded(
-      ValueView stored, int start, byte[] addition, int additionStart, BinaryOperator<Object> merge);
+      ValueView stored,
+      int start,
+      byte[] addition,
+      int additionStart,
+      BinaryOperator<Object> merge);
 }

@@ -56,7 +56,8 @@ final class MergerCompiler {
       starts.add(method.declareVariable(int.class, position));
       values.add(
           method.declareVariable(
-              type, method.createCall(getOwner(form), "get" + form.methodSuffix(), array, position)));
+              type,
+              method.createCall(getOwner(form), "get" + form.methodSuffix(), array, position)));
       position.addConstant(form.byteCount());
     }
 

@@ -28,7 +28,9 @@ public final class KeyHash {
   public static long computePrefixedHash(byte first, byte[] rest) {
     long firstWord = (first & 0xFF) | Bytes.getLong(rest, 0) << Byte.SIZE;
     long hash = foldProduct((rest.length + 2) * MULTIPLIER_B ^ firstWord, MULTIPLIER_A);
-    for (int position = Long.BYTES - 1; rest.length - position > Long.BYTES; position += Long.BYTES) {
+    for (int position = Long.BYTES - 1;
+        rest.length - position > Long.BYTES;
+        position += Long.BYTES) {
       hash = foldProduct(hash ^ Bytes.getLong(rest, position), MULTIPLIER_A);
     }
     return mixWords(hash ^ Bytes.getLong(rest, rest.length - Long.BYTES), 0);

@@ -6,13 +6,12 @@ import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.codec.ValueView;
-import io.weir.state.keyed.MergeOperator;
-import io.weir.api.io.Bytes;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.keyed.EntryBatch;
 import io.weir.state.keyed.KeyedStore;
+import io.weir.state.keyed.MergeOperator;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.keyed.StoreLoader;
 import io.weir.store.MemoryStore;
@@ -163,8 +162,8 @@ final class KeyedStoreModelTest {
                       .mapToObj(position -> stored.get(position) + addition.get(position))
                       .toList()
                   : stored.size() > MAX_MERGED_LENGTH
-                  ? addition
-                  : Stream.concat(stored.stream(), addition.stream()).toList());
+                      ? addition
+                      : Stream.concat(stored.stream(), addition.stream()).toList());
     }
     batch.startBatch(bytes.getArray(), count);
     getTable(first).mergeValues(first.namespace(), batch, createMergeOperator(batch));

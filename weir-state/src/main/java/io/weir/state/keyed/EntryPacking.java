@@ -51,7 +51,9 @@ abstract sealed class EntryPacking {
     byte[] array = buffer.getArray();
     var starts = new IntArrayList();
     var entry = new Entry();
-    for (int position = start; position < buffer.getPosition(); position = entry.wrapEntry(array, position)) {
+    for (int position = start;
+        position < buffer.getPosition();
+        position = entry.wrapEntry(array, position)) {
       starts.addInt(position);
       Entry.toggleHash(array, position);
     }

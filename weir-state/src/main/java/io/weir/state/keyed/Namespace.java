@@ -93,7 +93,8 @@ final class Namespace {
   }
 
   /** Merges the current entry of {@code batch} into a copy of its key's value from any layer. */
-  private void mergeCopy(MemoryTable table, long address, EntryBatch batch, MergeOperator operator) {
+  private void mergeCopy(
+      MemoryTable table, long address, EntryBatch batch, MergeOperator operator) {
     StateKey key = batch.getKey();
     ByteReader addition = batch.getValue();
     ByteWriter value = directory.reads.getValueBuffer();
@@ -103,7 +104,13 @@ final class Namespace {
       replaceEntry(table, address, key, Entry.PUT, value.getArray(), 0, value.getPosition());
     } else {
       replaceEntry(
-          table, address, key, Entry.PUT, key.array, addition.getPosition(), addition.getRemaining());
+          table,
+          address,
+          key,
+          Entry.PUT,
+          key.array,
+          addition.getPosition(),
+          addition.getRemaining());
     }
   }
 

@@ -12,6 +12,9 @@ store: ""
 # Required: a Secret with the key `secret` and, with `tls`, the key `cluster.p12`.
 secretName: ""
 
+# During a rotation, a second Secret whose `secret` and `cluster.p12.pem` the nodes also accept.
+acceptedSecretName: ""
+
 # With false, the connections between pods are authenticated but not encrypted.
 tls: true
 

@@ -20,6 +20,12 @@ weir/worker-set: {{ . | quote }}
 {{- if .Values.tls }}
 --tls-key-store /etc/weir/cluster.p12
 {{- end }}
+{{- if .Values.acceptedSecretName }}
+--accepted-secret-file /etc/weir/accepted-secret
+{{- if .Values.tls }}
+--accepted-certificate /etc/weir/accepted.pem
+{{- end }}
+{{- end }}
 {{- end }}
 
 {{/*
@@ -156,6 +162,15 @@ spec:
         defaultMode: 0440
         sources:
           - secret: {name: {{ required "secretName is required: see docs/operations/kubernetes.md" $shared.secretName | quote }}}
+          {{- with $shared.acceptedSecretName }}
+          - secret:
+              name: {{ . | quote }}
+              items:
+                - {key: secret, path: accepted-secret}
+                {{- if $shared.tls }}
+                - {key: cluster.p12.pem, path: accepted.pem}
+                {{- end }}
+          {{- end }}
           - downwardAPI:
               items:
                 - {path: cluster.conf, fieldRef: {fieldPath: "metadata.annotations['weir/cluster-options']"}}

@@ -1,5 +1,6 @@
 package io.weir.network;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -17,8 +18,15 @@ public final class ClusterSecret {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final SecretKeySpec key;
+ private final @Nullable ClusterSecret accepted;
 
   public ClusterSecret(String text) {
+    this(text, null);
+  }
+
+  /** Creates a secret that also verifies the proofs of {@code accepted}, during a rotation. */
+  public ClusterSecret(String text, @Nullable ClusterSecret accepted) {
+    this.accepted = accepted;
     if (text.strip().length() < MIN_LENGTH) {
       throw new IllegalArgumentException(
           "the cluster secret must have at least " + MIN_LENGTH + " characters");
@@ -44,9 +52,15 @@ public final class ClusterSecret {
     }
   }
 
+  /** Returns an independent secret for {@code purpose}, which accepts that of the accepted one. */
+  public ClusterSecret deriveSecret(String purpose) {
+    return new ClusterSecret(
+        createProof(purpose), accepted == null ? null : accepted.deriveSecret(purpose));
+  }
+
   public boolean verifyProof(String purpose, String proof) {
     return MessageDigest.isEqual(
         createProof(purpose).getBytes(StandardCharsets.UTF_8),
-        proof.getBytes(StandardCharsets.UTF_8));
+        proof.getBytes(StandardCharsets.UTF_8)) || (accepted != null && accepted.verifyProof(purpose, proof));
   }
 }

@@ -1,5 +1,6 @@
 package io.weir.network;
 
+import java.util.List;
 import static io.weir.network.TestNode.createMessage;
 import static io.weir.network.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -86,6 +87,52 @@ class MutualTlsTest {
     }
 
     assertOnlyAuthenticatedDelivery();
+  }
+
+  /** Each pair of neighbouring rounds must connect, and the first and the last state must not. */
+  @Test
+  void connectsTheNodesOfConsecutiveRotationRounds() throws Exception {
+    Path newFile = directory.resolve("new.p12");
+    ClusterKeyStore.createKeyStore(newFile, PASSWORD);
+    String oldText = ClusterSecret.generateText();
+    String newText = ClusterSecret.generateText();
+    List<ClusterSecret> secrets =
+        List.of(
+            new ClusterSecret(oldText),
+            new ClusterSecret(oldText, new ClusterSecret(newText)),
+            new ClusterSecret(newText, new ClusterSecret(oldText)),
+            new ClusterSecret(newText));
+    List<SSLContext> contexts =
+        List.of(
+            context,
+            ClusterKeyStore.loadContext(keyStoreFile, PASSWORD, exportCertificate(newFile)),
+            ClusterKeyStore.loadContext(newFile, PASSWORD, exportCertificate(keyStoreFile)),
+            ClusterKeyStore.loadContext(newFile, PASSWORD));
+    for (int round = 1; round <= 3; round++) {
+      try (var earlier =
+              new TestNode("a", 0, secrets.get(round - 1).deriveSecret("x"), contexts.get(round - 1));
+          var later = new TestNode("b", 0, secrets.get(round).deriveSecret("x"), contexts.get(round))) {
+        earlier.network.getLink(later.getAddress(), "tcp").sendMessage(createMessage(0, 16));
+        later.network.getLink(earlier.getAddress(), "tcp").sendMessage(createMessage(1, 16));
+        later.expectMessage(createMessage(0, 16));
+        earlier.expectMessage(createMessage(1, 16));
+      }
+    }
+    try (var rotated = new TestNode("rotated", 0, secrets.getLast(), contexts.getLast());
+        var oldSecret = new TestNode("a", 0, secrets.getFirst(), contexts.getLast());
+        var oldKey = new TestNode("b", 0, secrets.getLast(), contexts.get(1))) {
+      for (TestNode sender : List.of(oldSecret, oldKey)) {
+        Link link = sender.network.getLink(rotated.getAddress(), "tcp");
+        link.sendMessage(createMessage(1, 16));
+        assertThat(takeElement(sender.silentLinks)).isSameAs(link);
+      }
+      assertThat(rotated.messages).isEmpty();
+    }
+  }
+
+  private static Path exportCertificate(Path keyStore) throws IOException {
+    return Files.writeString(
+        Path.of(keyStore + ".pem"), ClusterKeyStore.exportCertificate(keyStore, PASSWORD));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.weir.cli.cluster;
 
+import picocli.CommandLine.Mixin;
 import io.weir.http.ApiClient;
 import io.weir.network.ClusterSecret;
 import io.weir.network.tls.ClusterKeyStore;
@@ -28,11 +29,7 @@ public final class ClusterTarget {
   @Option(names = "--secret-file", paramLabel = "FILE", description = "That cluster's secret.")
   @Nullable Path secretFile;
 
-  @Option(
-      names = "--tls-key-store",
-      paramLabel = "FILE",
-      description = "That cluster's key store, if it uses TLS.")
-  @Nullable Path tlsKeyStore;
+  @Mixin CredentialOptions credentials = new CredentialOptions();
 
   public ApiClient createClient() throws IOException {
     if (directory != null && coordinators == null) {
@@ -42,10 +39,9 @@ public final class ClusterTarget {
       throw new IllegalArgumentException(
           "pass either --directory, or --coordinators and --secret-file");
     }
-    String secret = Files.readString(secretFile).strip();
+    
     return ApiClient.forAddresses(
         coordinators.values(),
-        new ClusterSecret(secret),
-        tlsKeyStore == null ? null : ClusterKeyStore.loadContext(tlsKeyStore, secret));
+        credentials.readSecret(secretFile), credentials.loadTlsContext(secretFile));
   }
 }

@@ -116,7 +116,11 @@ public final class LocalCluster {
   public ApiClient createClient() throws IOException {
     return new ApiClient(
         listNodes().stream().map(LocalNode::getHttpUrl).filter(Objects::nonNull).toList(),
-        new ClusterSecret(Files.readString(root.resolve("secret"))));
+        CredentialOptions.readSecrets(root.resolve("secret"), findAcceptedSecret().orElse(null)));
+  }
+
+  private Optional<Path> findAcceptedSecret() {
+    return Optional.of(root.resolve("accepted-secret")).filter(Files::exists);
   }
 
   /** Asks nobody if no coordinator runs, since another cluster may be using the ports. */
@@ -137,14 +141,15 @@ public final class LocalCluster {
                         + "=127.0.0.1:"
                         + (settings.basePort() + 2 * index))
             .collect(Collectors.joining(","));
-    List<String> common =
-        List.of(
+    var common = new ArrayList<>(List.of(
             "--coordinators",
             coordinators,
             "--secret-file",
             root.resolve("secret").toString(),
             "--store",
-            settings.store());
+            settings.store()));
+    findAcceptedSecret()
+        .ifPresent(file -> common.addAll(List.of("--accepted-secret-file", file.toString())));
     var nodes = new ArrayList<LocalNode>();
     for (int index = 0; index < settings.coordinators(); index++) {
       nodes.add(
@@ -221,6 +226,8 @@ public final class LocalCluster {
     }
     var processes = new LinkedHashMap<LocalNode, Process>();
     ApiClient client = createClient();
+    // The secret may have been rotated.
+    writeFile("token", client.getToken());
     try {
       for (LocalNode node : nodes) {
         // An equal share among hundreds of busy workers is too little to keep a leader.

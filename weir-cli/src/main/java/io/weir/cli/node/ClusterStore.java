@@ -63,7 +63,7 @@ record ClusterStore(VerifiedStore store, ClusterIdentity identity) {
 
   /** Returns the secret for connections between nodes, which only those of one store share. */
   ClusterSecret deriveNodeSecret(ClusterSecret secret) {
-    return new ClusterSecret(secret.createProof("cluster " + identity.clusterId()));
+    return secret.deriveSecret("cluster " + identity.clusterId());
   }
 
   /** Repeats {@code check}, and ends the process once the store belongs to another cluster. */

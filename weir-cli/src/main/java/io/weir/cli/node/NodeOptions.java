@@ -1,5 +1,7 @@
 package io.weir.cli.node;
 
+import picocli.CommandLine.Mixin;
+import io.weir.cli.cluster.CredentialOptions;
 import io.weir.cli.process.LogFormat;
 import io.weir.network.ClusterSecret;
 import io.weir.network.tls.ClusterKeyStore;
@@ -55,12 +57,7 @@ final class NodeOptions {
       description = "Equal for nodes that can fail together, such as an availability zone's.")
   private @Nullable String zone;
 
-  @Option(
-      names = "--tls-key-store",
-      paramLabel = "FILE",
-      description =
-          "Use mutual TLS between nodes, and HTTPS, with a file from `weir certificate create`.")
-  @Nullable Path tlsKeyStore;
+  @Mixin private CredentialOptions credentials;
 
   @Option(
       names = "--allow-plaintext",
@@ -95,7 +92,7 @@ final class NodeOptions {
         id,
         address.getHostString(),
         address.getPort(),
-        tlsKeyStore != null);
+        credentials.usesTls());
   }
 
   String getZone() {
@@ -107,13 +104,11 @@ final class NodeOptions {
   }
 
   ClusterSecret readSecret() throws IOException {
-    return new ClusterSecret(Files.readString(secretFile));
+    return credentials.readSecret(secretFile);
   }
 
   @Nullable SSLContext loadTlsContext() throws IOException {
-    return tlsKeyStore == null
-        ? null
-        : ClusterKeyStore.loadContext(tlsKeyStore, Files.readString(secretFile).strip());
+    return credentials.loadTlsContext(secretFile);
   }
 
   List<NodeAddress> getCoordinators() {
@@ -127,7 +122,7 @@ final class NodeOptions {
   /** Parses the address of the socket, and checks that its connections are protected. */
   InetSocketAddress parseListenAddress(@Nullable String text) {
     InetSocketAddress address = resolveAddress(text);
-    if (!address.getAddress().isLoopbackAddress() && tlsKeyStore == null && !allowPlaintext) {
+    if (!address.getAddress().isLoopbackAddress() && !credentials.usesTls() && !allowPlaintext) {
       throw new IllegalArgumentException(
           "address="
               + text

@@ -1,5 +1,10 @@
 package io.weir.network.tls;
 
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateException;
+import java.security.cert.Certificate;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -51,10 +56,20 @@ public final class ClusterKeyStore {
 
   /** Returns a context that presents the key in {@code file} and trusts its certificates. */
   public static SSLContext loadContext(Path file, String password) throws IOException {
+    return loadContext(file, password, null);
+  }
+
+  /** Also trusts the certificate in the PEM file {@code acceptedFile}, during a rotation. */
+  public static SSLContext loadContext(Path file, String password, @Nullable Path acceptedFile)
+      throws IOException {
+    Certificate accepted = acceptedFile == null ? null : readCertificate(acceptedFile);
     try {
       KeyStore store = KeyStore.getInstance(file.toFile(), password.toCharArray());
       var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, password.toCharArray());
+      if (accepted != null) {
+        store.setCertificateEntry("accepted", accepted);
+      }
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(store);
       SSLContext context = SSLContext.getInstance(TlsTransport.PROTOCOL);
@@ -78,6 +93,16 @@ public final class ClusterKeyStore {
           + "\n-----END CERTIFICATE-----\n";
     } catch (GeneralSecurityException exception) {
       throw new IOException("cannot read the certificate of keyStore=" + file, exception);
+    }
+  }
+
+  private static Certificate readCertificate(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(input);
+    } catch (CertificateException exception) {
+      throw new IOException(
+          "file=" + file + " is not a certificate, such as the .pem of `weir certificate create`",
+          exception);
     }
   }
 

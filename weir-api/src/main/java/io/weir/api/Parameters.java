@@ -6,7 +6,8 @@ import java.util.TreeSet;
 
 /**
  * The {@code --param NAME=VALUE} arguments of a job. A bad value throws IllegalArgumentException. A
- * submission warns of each parameter that {@link Job#buildGraph} has not read. Thread-safe.
+ * submission warns of each parameter that {@link Job#buildGraph} has not read. Values are returned
+ * with their {@link SecretReferences} resolved. Thread-safe.
  */
 public final class Parameters {
   private final RecordingMap values;

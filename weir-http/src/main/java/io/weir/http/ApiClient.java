@@ -113,6 +113,10 @@ public final class ApiClient {
     return token;
   }
 
+  public String getReadOnlyToken() {
+    return secret.createProof(ApiServer.READ_TOKEN_PURPOSE);
+  }
+
   /** Asks each coordinator at most once. */
   public Optional<String> findLeaderUrl() {
     int firstIndex = lastLeaderIndex;

@@ -18,6 +18,7 @@ import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SecretMask;
 import io.weir.protocol.update.PreviousCode;
 import java.io.ByteArrayInputStream;
@@ -57,9 +58,11 @@ final class ApiRoutes {
 
   private final ClusterControl control;
   private final ObjectStore store;
+  private final SavepointScheduler savepoints;
   private final ClusterMonitor monitor = new ClusterMonitor(System::currentTimeMillis);
 
-  ApiRoutes(ClusterControl control, ObjectStore store) {
+  ApiRoutes(ClusterControl control, ObjectStore store, SavepointScheduler savepoints) {
+    this.savepoints = savepoints;
     this.control = control;
     this.store = store;
   }
@@ -92,6 +95,7 @@ final class ApiRoutes {
       case "GET /api/cluster" ->
           Response.createJson(Map.of("format_version", FormatVersion.getActive()));
       case "POST /api/cluster/finalize" -> Response.createJson(control.finalizeUpgrade());
+      case "GET /api/savepoint-schedules" -> Response.createJson(savepoints.listStatuses());
       case "GET /api/zones" ->
           Response.createJson(
               ZoneStatus.listZones(control.listReplicas(), listWorkers(control.listJobs())));
@@ -120,6 +124,7 @@ final class ApiRoutes {
         if (request.savepoint() != null) {
           throw new RefusalException("only a submission takes a savepoint");
         }
+        checkScheduleLocation(request);
         PreviousCode previousCode = request.parsePreviousCode();
         PlannedJob planned =
             callMasked(
@@ -193,7 +198,18 @@ final class ApiRoutes {
     }
   }
 
-  private Map<String, ?> submitJob(JobRequest request) {
+  /** A mistyped location would otherwise show only when a savepoint is needed. */
+  private void checkScheduleLocation(JobRequest request) throws IOException {
+    Map<String, String> parameters = Objects.requireNonNullElse(request.parameters(), Map.of());
+    if (parameters.get(RuntimeParameters.SAVEPOINT_LOCATION) instanceof String location
+        && !location.isEmpty()) {
+      SavepointLocations.openLocation(location, true).close();
+      control.checkSavepointLocation(SavepointLocations.appendPath(location, "write-check"));
+    }
+  }
+
+  private Map<String, ?> submitJob(JobRequest request) throws IOException {
+    checkScheduleLocation(request);
     JobSpec spec =
         request.applyTo(
             new JobSpec(
@@ -270,6 +286,7 @@ final class ApiRoutes {
     if (views.isPresent()) {
       List<WorkerStatus> workers = listWorkers(views.get());
       metrics.addWorkers(workers);
+      savepoints.listStatuses().forEach(metrics::addSavepointSchedule);
       metrics.addZones(ZoneStatus.listZones(control.listReplicas(), workers));
       List<JobSnapshot> jobs =
           views.get().stream()

@@ -1,6 +1,7 @@
 package io.weir.http;
 
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -29,6 +30,9 @@ public final class ApiServer implements AutoCloseable {
   /** The purpose of the cluster secret's proof that serves as bearer token. */
   public static final String TOKEN_PURPOSE = "http";
 
+  /** That of the token which allows only GET requests. */
+  public static final String READ_TOKEN_PURPOSE = "http-read";
+
   public static final int MAX_JAR_BYTES = 128 * 1024 * 1024;
   static final int MAX_REQUEST_BYTES = 1024 * 1024;
 
@@ -40,11 +44,12 @@ public final class ApiServer implements AutoCloseable {
   private final ClusterControl control;
   private final ClusterSecret secret;
   private final ApiClient peers;
+  private final SavepointScheduler savepoints;
   private final ApiRoutes routes;
   private final PauseDetector pauses;
   private final HttpService service = new HttpService(this::routeRequest);
   private final ScheduledExecutorService sampler =
-      Executors.newScheduledThreadPool(2, Thread.ofVirtual().factory());
+      Executors.newScheduledThreadPool(3, Thread.ofVirtual().factory());
 
   /** {@code peers} addresses all coordinators, which may include this one. */
   public ApiServer(
@@ -61,7 +66,9 @@ public final class ApiServer implements AutoCloseable {
     this.control = control;
     this.secret = secret;
     this.peers = peers;
-    routes = new ApiRoutes(control, store);
+    savepoints =
+        new SavepointScheduler(control, System::currentTimeMillis, Thread::startVirtualThread);
+    routes = new ApiRoutes(control, store, savepoints);
     pauses = new PauseDetector(nanoClock);
     var _ =
         sampler.scheduleWithFixedDelay(
@@ -73,6 +80,7 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     int port = service.startServer(address, tlsContext);
     var _ = sampler.scheduleWithFixedDelay(routes::sampleJobs, 1, 1, TimeUnit.SECONDS);
+    var _ = sampler.scheduleWithFixedDelay(savepoints::advanceJobs, 1, 1, TimeUnit.SECONDS);
     return port;
   }
 
@@ -145,10 +153,18 @@ public final class ApiServer implements AutoCloseable {
 
   static void checkCredentials(HttpExchange exchange, ClusterSecret secret) {
     String authorization = exchange.getRequestHeaders().getFirst("Authorization");
-    if (authorization == null
-        || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-        || !secret.verifyProof(
-            TOKEN_PURPOSE, authorization.substring(BEARER_PREFIX.length()).strip())) {
+    String token =
+        authorization != null
+                && authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+            ? authorization.substring(BEARER_PREFIX.length()).strip()
+            : "";
+    if (secret.verifyProof(READ_TOKEN_PURPOSE, token)) {
+      if (!exchange.getRequestMethod().equals("GET")) {
+        throw new HttpException(
+            HTTP_FORBIDDEN,
+            "a read-only token does not allow method=" + exchange.getRequestMethod());
+      }
+    } else if (!secret.verifyProof(TOKEN_PURPOSE, token)) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       throw new HttpException(HTTP_UNAUTHORIZED, "the request lacks this cluster's bearer token");
     }

@@ -98,6 +98,7 @@ public record JobRequest(
     }
     try {
       var _ = RuntimeParameters.readAutoParallelism(merged);
+      var _ = SavepointSchedule.readSchedule(merged);
     } catch (IllegalArgumentException exception) {
       throw new RefusalException(String.valueOf(exception.getMessage()));
     }

@@ -99,6 +99,10 @@ public final class LeaderControl implements ClusterControl {
             : null;
     if (linkPrefix != null) {
       SavepointLocations.checkUnmanaged(savepointLocation, storeLocation);
+      if (SavepointSeries.isScheduled("/" + linkPrefix)) {
+        throw new RefusalException(
+            "--link-savepoint needs a savepoint that stays, and a schedule may delete this one: rename it, or restore it without that option");
+      }
     }
     try (ObjectStore source = SavepointLocations.openLocation(savepointLocation, false)) {
       checkFormatVersion(source);

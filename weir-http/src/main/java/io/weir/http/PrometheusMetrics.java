@@ -94,6 +94,14 @@ final class PrometheusMetrics {
     }
   }
 
+  void addSavepointSchedule(SavepointScheduler.Status status) {
+    addSample(
+        "job_savepoint_timestamp_seconds",
+        "When the job's newest scheduled savepoint was started, or 0 without one.",
+        Labels.of("job_name", status.jobName(), "job_id", status.jobId()),
+        status.epochMillis() / 1000.0);
+  }
+
   void addZones(List<ZoneStatus> zones) {
     for (ZoneStatus zone : zones) {
       addSample(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.membership.ClusterIdentity;
 import io.weir.coordinator.state.RefusalException;
+import io.weir.protocol.job.Savepoint;
 import io.weir.store.ObjectStores;
 import java.io.IOException;
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Names and opens the stores that hold savepoints. */
@@ -24,10 +26,28 @@ public final class SavepointLocations {
 
   /** Returns a new location within the cluster's store. */
   static String createDefault(String storeLocation, String jobName, long epochMillis) {
-    String name = "savepoints/" + jobName + "-" + epochMillis;
-    return ObjectStores.findDirectory(storeLocation)
-        .map(directory -> directory.toAbsolutePath().resolve(name).toString())
-        .orElseGet(() -> storeLocation.replaceFirst("/*(\\?|$)", "/" + name + "$1"));
+    return appendPath(storeLocation, "savepoints/" + jobName + "-" + epochMillis);
+  }
+
+  /** Returns the locations of the complete savepoints at or below {@code location}, sorted. */
+  public static List<String> listSavepoints(String location) throws IOException {
+    var locations = new TreeSet<String>();
+    try (ObjectStore store = ObjectStores.openStore(location)) {
+      store.scanObjects(
+          "",
+          object -> {
+            if (("/" + object.name()).endsWith("/" + Savepoint.JOB_ID)) {
+              locations.add(appendPath(location, object.name().replaceFirst("/?[^/]*$", "")));
+            }
+          });
+    }
+    return List.copyOf(locations);
+  }
+
+  static String appendPath(String location, String path) {
+    return ObjectStores.findDirectory(location)
+        .map(directory -> directory.toAbsolutePath().resolve(path).toString())
+        .orElseGet(() -> location.replaceFirst("/*(\\?|$)", "/" + path + "$1"));
   }
 
   /**

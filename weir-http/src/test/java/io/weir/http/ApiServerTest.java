@@ -152,6 +152,17 @@ class ApiServerTest {
   }
 
   @Test
+  void allowsTheReadOnlyTokenOnlyToRead() throws Exception {
+    String readToken = new ApiClient(urls, secret).getReadOnlyToken();
+    for (String path : List.of("/api/jobs/sample", "/api/workers", "/metrics")) {
+      assertThat(sendRequest(path, readToken, null).statusCode()).as(path).isEqualTo(200);
+    }
+    for (String path : List.of("/api/jobs/sample/cancel", "/api/jars", "/api/cluster/finalize")) {
+      assertThat(sendRequest(path, readToken, "").statusCode()).as(path).isEqualTo(403);
+    }
+  }
+
+  @Test
   void forwardsToLeader() throws Exception {
     assertThat(sendRequest("/api/jobs/sample", token, null).body())
         .contains("\"state\":\"RUNNING\"", "\"attempt\":1", "\"committed_checkpoint\":");

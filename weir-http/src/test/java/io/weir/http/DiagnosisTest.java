@@ -115,7 +115,7 @@ class DiagnosisTest {
         () -> {
           throw new IllegalStateException("this replica no longer leads");
         };
-    assertThatCode(new ApiRoutes(control, null)::sampleJobs).doesNotThrowAnyException();
+    assertThatCode(new ApiRoutes(control, null, null)::sampleJobs).doesNotThrowAnyException();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,6 +37,9 @@ final class FakeControl implements ClusterControl {
   volatile List<NodeAddress> knownWorkers = List.of();
 
   volatile List<ReplicaStatus> replicas = List.of();
+
+  /** Gets the location of each savepoint. */
+  volatile Consumer<String> savepointListener = _ -> {};
 
   /** Runs during each query of a job. */
   volatile Runnable queryListener = () -> {};
@@ -104,6 +108,7 @@ final class FakeControl implements ClusterControl {
 
   @Override
   public SavepointStatus createSavepoint(String jobId, String location, boolean pinFiles) {
+    savepointListener.accept(location);
     return new SavepointStatus(location, 1, false, List.of());
   }
 

@@ -1,6 +1,5 @@
 package io.weir.network;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -8,6 +7,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The secret that all nodes and clients of a cluster share. Only proofs derived from it are ever
@@ -18,7 +18,7 @@ public final class ClusterSecret {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final SecretKeySpec key;
- private final @Nullable ClusterSecret accepted;
+  private final @Nullable ClusterSecret accepted;
 
   public ClusterSecret(String text) {
     this(text, null);
@@ -60,7 +60,8 @@ public final class ClusterSecret {
 
   public boolean verifyProof(String purpose, String proof) {
     return MessageDigest.isEqual(
-        createProof(purpose).getBytes(StandardCharsets.UTF_8),
-        proof.getBytes(StandardCharsets.UTF_8)) || (accepted != null && accepted.verifyProof(purpose, proof));
+            createProof(purpose).getBytes(StandardCharsets.UTF_8),
+            proof.getBytes(StandardCharsets.UTF_8))
+        || (accepted != null && accepted.verifyProof(purpose, proof));
   }
 }

@@ -1,6 +1,5 @@
 package io.weir.network;
 
-import java.util.List;
 import static io.weir.network.TestNode.createMessage;
 import static io.weir.network.TestNode.takeElement;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -110,8 +110,10 @@ class MutualTlsTest {
             ClusterKeyStore.loadContext(newFile, PASSWORD));
     for (int round = 1; round <= 3; round++) {
       try (var earlier =
-              new TestNode("a", 0, secrets.get(round - 1).deriveSecret("x"), contexts.get(round - 1));
-          var later = new TestNode("b", 0, secrets.get(round).deriveSecret("x"), contexts.get(round))) {
+              new TestNode(
+                  "a", 0, secrets.get(round - 1).deriveSecret("x"), contexts.get(round - 1));
+          var later =
+              new TestNode("b", 0, secrets.get(round).deriveSecret("x"), contexts.get(round))) {
         earlier.network.getLink(later.getAddress(), "tcp").sendMessage(createMessage(0, 16));
         later.network.getLink(earlier.getAddress(), "tcp").sendMessage(createMessage(1, 16));
         later.expectMessage(createMessage(0, 16));

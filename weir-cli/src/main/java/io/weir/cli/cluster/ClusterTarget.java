@@ -1,14 +1,11 @@
 package io.weir.cli.cluster;
 
-import picocli.CommandLine.Mixin;
 import io.weir.http.ApiClient;
-import io.weir.network.ClusterSecret;
-import io.weir.network.tls.ClusterKeyStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The cluster that a command addresses. */
@@ -39,9 +36,10 @@ public final class ClusterTarget {
       throw new IllegalArgumentException(
           "pass either --directory, or --coordinators and --secret-file");
     }
-    
+
     return ApiClient.forAddresses(
         coordinators.values(),
-        credentials.readSecret(secretFile), credentials.loadTlsContext(secretFile));
+        credentials.readSecret(secretFile),
+        credentials.loadTlsContext(secretFile));
   }
 }

@@ -141,13 +141,15 @@ public final class LocalCluster {
                         + "=127.0.0.1:"
                         + (settings.basePort() + 2 * index))
             .collect(Collectors.joining(","));
-    var common = new ArrayList<>(List.of(
-            "--coordinators",
-            coordinators,
-            "--secret-file",
-            root.resolve("secret").toString(),
-            "--store",
-            settings.store()));
+    var common =
+        new ArrayList<>(
+            List.of(
+                "--coordinators",
+                coordinators,
+                "--secret-file",
+                root.resolve("secret").toString(),
+                "--store",
+                settings.store()));
     findAcceptedSecret()
         .ifPresent(file -> common.addAll(List.of("--accepted-secret-file", file.toString())));
     var nodes = new ArrayList<LocalNode>();

@@ -56,6 +56,17 @@ public final class SavepointCommand {
   }
 
   @Command(
+      name = "list",
+      description =
+          "List the complete savepoints below a location, a job's newest last. It needs no cluster.")
+  void listSavepoints(
+      @Parameters(paramLabel = "LOCATION", description = "A directory or store URI.")
+          String location)
+      throws IOException {
+    SavepointLocations.listSavepoints(location).forEach(System.out::println);
+  }
+
+  @Command(
       name = "build",
       description = "Build a savepoint from existing data, with a job that implements Bootstrap.")
   void buildSavepoint(

@@ -18,12 +18,15 @@ public final class UiCommand implements Callable<Integer> {
   @Option(names = "--token", description = "Print only the bearer token of the HTTP API.")
   boolean tokenOnly;
 
+  @Option(names = "--read-only", description = "Use the token that can change nothing.")
+  boolean readOnly;
+
   @Override
   public Integer call() throws IOException {
     ApiClient client = target.createClient();
+    String token = readOnly ? client.getReadOnlyToken() : client.getToken();
     // A browser does not send the fragment, so the token reaches no access log.
-    System.out.println(
-        tokenOnly ? client.getToken() : client.waitForLeaderUrl() + "/#token=" + client.getToken());
+    System.out.println(tokenOnly ? token : client.waitForLeaderUrl() + "/#token=" + token);
     return 0;
   }
 }

@@ -1,14 +1,11 @@
 package io.weir.cli.node;
 
-import picocli.CommandLine.Mixin;
 import io.weir.cli.cluster.CredentialOptions;
 import io.weir.cli.process.LogFormat;
 import io.weir.network.ClusterSecret;
-import io.weir.network.tls.ClusterKeyStore;
 import io.weir.protocol.net.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
 import java.util.List;
@@ -17,6 +14,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a node that runs in the foreground. */

@@ -73,6 +73,14 @@ public final class RuntimeParameters {
   /** The number of workers from which a vertex counts as wide. */
   public static final String RELAY_MIN_WORKERS = "weir.relay-min-workers";
 
+  /** The directory or store URI below which the leader writes savepoints on a schedule. */
+  public static final String SAVEPOINT_LOCATION = "weir.savepoint-location";
+
+  public static final String SAVEPOINT_INTERVAL = "weir.savepoint-interval-seconds";
+
+  /** How many of the scheduled savepoints are kept. */
+  public static final String SAVEPOINT_COUNT = "weir.savepoint-count";
+
   /** The least worker count of each small region, for an input that one machine cannot receive. */
   public static final String SMALL_REGION_MIN_WORKERS = "weir.small-region-min-workers";
 
@@ -130,6 +138,9 @@ public final class RuntimeParameters {
           RELAY_MIN_WORKERS,
           REPARTITION_SINKS,
           RESET_SINKS,
+          SAVEPOINT_COUNT,
+          SAVEPOINT_INTERVAL,
+          SAVEPOINT_LOCATION,
           SMALL_REGION_MIN_WORKERS,
           STANDBY,
           STORE_READ_MEGABYTES,

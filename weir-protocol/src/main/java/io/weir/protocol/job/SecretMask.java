@@ -1,5 +1,6 @@
 package io.weir.protocol.job;
 
+import io.weir.api.SecretReferences;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +54,6 @@ public final class SecretMask {
           URL_PASSWORD,
           Pattern.compile(SETTING + "(?:\"([^\"]{1,4096}+)\"|'([^']{1,4096}+)'|([^\\s&;\"']++))"));
 
-  /** Longest first, so that a secret that contains another is masked whole. */
   private final List<String> secrets;
 
   private final Map<String, String> parameters;
@@ -73,11 +73,14 @@ public final class SecretMask {
                       .results()
                       .forEach(match -> found.add(match.group(findGroup(match)))));
         });
-    secrets =
-        found.stream()
-            .filter(secret -> secret.length() >= MIN_SEARCHED_LENGTH)
-            .sorted(Comparator.comparingInt(String::length).reversed())
-            .toList();
+    secrets = found;
+  }
+
+  /** Masks the text of a worker, whose resolved secrets no coordinator knows. */
+  public static String maskResolved(String text) {
+    return SecretReferences.listResolvedValues().isEmpty()
+        ? text
+        : new SecretMask(Map.of()).maskText(text);
   }
 
   /** Returns the parameters, sorted by name. */
@@ -92,10 +95,18 @@ public final class SecretMask {
     return maskValues(parameters, DIGEST_SECRETS);
   }
 
-  /** Masks the parameters' secrets, and any other credentials in URLs and settings. */
+  /**
+   * Masks the parameters' secrets, those that this process has resolved, and any other credentials
+   * in URLs and settings.
+   */
   public String maskText(String text) {
     String masked = text;
-    for (String secret : secrets) {
+    // Longest first, so that a secret that contains another is masked whole.
+    for (String secret :
+        Stream.concat(secrets.stream(), SecretReferences.listResolvedValues().stream())
+            .filter(each -> each.length() >= MIN_SEARCHED_LENGTH)
+            .sorted(Comparator.comparingInt(String::length).reversed())
+            .toList()) {
       masked = masked.replace(secret, MASK);
     }
     return maskEmbeddedSecrets(masked, TEXT_SECRETS);

@@ -8,6 +8,7 @@ import io.weir.protocol.job.JobHost;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.SecretMask;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -80,8 +81,11 @@ record PlanResponder(JobHost jobHost, Consumer<ControlMessage.PlanResponse> repl
                     new ControlMessage.PlanResponse(
                         requestId,
                         null,
-                        describeFailure(
-                            failure instanceof CompletionException ? failure.getCause() : failure),
+                        SecretMask.maskResolved(
+                            describeFailure(
+                                failure instanceof CompletionException
+                                    ? failure.getCause()
+                                    : failure)),
                         ""))
             .thenAccept(replySender);
   }

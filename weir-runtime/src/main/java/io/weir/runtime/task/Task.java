@@ -6,6 +6,7 @@ import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.SecretMask;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
@@ -179,7 +180,7 @@ public final class Task {
         inputOperator.getBufferedBytes(),
         chain.outputEdges.values().stream().map(OutputEdge::createReport).toList(),
         source == null ? List.of() : source.createPartitionReports(),
-        findStallCause(),
+        findStallCause() instanceof String cause ? SecretMask.maskResolved(cause) : null,
         chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos),
         chain.waitLimit == null ? null : chain.waitLimit.describeWait(),
         source == null ? 0 : source.getReadableLag());

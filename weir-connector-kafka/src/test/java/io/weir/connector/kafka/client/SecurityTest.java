@@ -55,6 +55,7 @@ final class SecurityTest {
   static void startBroker() throws IOException {
     createKeyStore();
     Files.writeString(directory.resolve("secrets.properties"), "password=" + SECRET);
+    Files.writeString(directory.resolve("password"), SECRET + "\n");
     kafka = new TestKafka(1, SecurityTest::createBrokerSettings);
     var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
     TestKafka.getResult(
@@ -93,6 +94,7 @@ final class SecurityTest {
         createMutualTlsParameters(),
         createSaslParameters("PLAIN", PLAIN, SECRET),
         createSaslParameters("SCRAM-SHA-512", SCRAM, SECRET),
+        createSaslParameters("PLAIN", PLAIN, "${secret:file:" + directory + "/password}"),
         fromFile);
   }
 

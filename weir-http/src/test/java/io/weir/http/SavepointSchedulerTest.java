@@ -1,0 +1,140 @@
+package io.weir.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.job.RuntimeParameters;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SavepointSchedulerTest {
+  private final SampleJob job = new SampleJob(1);
+  private final FakeControl control = new FakeControl(job);
+  private final List<String> completedLocations = new ArrayList<>();
+  @TempDir Path directory;
+  private long epochMillis = 1_800_000_000_000L;
+  private boolean failing;
+  private SavepointScheduler scheduler;
+
+  @BeforeEach
+  void scheduleJob() {
+    job.parameters.put(RuntimeParameters.SAVEPOINT_LOCATION, directory.toString());
+    job.parameters.put(RuntimeParameters.SAVEPOINT_INTERVAL, "100");
+    job.parameters.put(RuntimeParameters.SAVEPOINT_COUNT, "2");
+    control.savepointListener = this::writeSavepoint;
+    changeLeader();
+  }
+
+  @Test
+  void keepsTheIntervalAcrossLeaders() {
+    for (int round = 0; round < 10; round++) {
+      advanceClock(35);
+      changeLeader();
+    }
+    assertThat(completedLocations).hasSize(4);
+    assertThat(completedLocations.get(1)).endsWith("/sample-1/scheduled-20270115T080140.000Z");
+  }
+
+  @Test
+  void deletesOnlyItsOwnSavepoints() throws IOException {
+    for (String path :
+        List.of("sample-1/manual", "sample-10/scheduled-20200101T000000.000Z", "other")) {
+      writeSavepoint(directory.resolve(path).toString());
+    }
+    List<String> foreignLocations = List.copyOf(completedLocations);
+    advanceClock(500);
+    assertThat(listStored()).hasSize(5).containsAll(foreignLocations);
+  }
+
+  @Test
+  void reportsAFailureAndKeepsTheEarlierSavepoints() throws IOException {
+    advanceClock(150);
+    failing = true;
+    advanceClock(1000);
+    assertThat(listStored()).isEqualTo(completedLocations).hasSize(2);
+    assertThat(scheduler.listStatuses().getFirst())
+        .extracting(SavepointScheduler.Status::location, SavepointScheduler.Status::error)
+        .containsExactly(completedLocations.getLast(), "injected");
+
+    failing = false;
+    advanceClock(60);
+    assertThat(scheduler.listStatuses().getFirst().error()).isNull();
+    assertThat(countDirectories()).isEqualTo(2);
+  }
+
+  @Test
+  void savesNoStoppedJobAndNothingOnAFollower() {
+    control.leader = false;
+    advanceClock(200);
+    control.leader = true;
+    job.state = RegionRecord.State.STOPPED;
+    advanceClock(200);
+    assertThat(completedLocations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void retainsTheLastSavepointsUnderFailuresAndClockSteps(int seed) throws IOException {
+    var random = new Random(seed);
+    for (int round = 0; round < 60; round++) {
+      failing = random.nextInt(3) == 0;
+      if (random.nextInt(4) == 0) {
+        epochMillis += random.nextInt(-500_000, 500_000);
+        changeLeader();
+      }
+      int previousCount = completedLocations.size();
+      int seconds = random.nextInt(150);
+      advanceClock(seconds);
+      int count = completedLocations.size();
+      assertThat(listStored()).isEqualTo(completedLocations.subList(Math.max(0, count - 2), count));
+      assertThat(countDirectories()).isLessThanOrEqualTo(4);
+      assertThat(count - previousCount).isBetween(failing || seconds <= 100 ? 0 : 1, 2);
+    }
+  }
+
+  private void changeLeader() {
+    scheduler = new SavepointScheduler(control, () -> epochMillis, Runnable::run);
+  }
+
+  private void advanceClock(int seconds) {
+    for (int second = 0; second < seconds; second++, epochMillis += 1000) {
+      scheduler.advanceJobs();
+    }
+  }
+
+  private List<String> listStored() throws IOException {
+    return SavepointLocations.listSavepoints(directory.toString());
+  }
+
+  /** Counts the savepoints with data, complete or not. */
+  private long countDirectories() throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.endsWith("data")).count();
+    }
+  }
+
+  private void writeSavepoint(String location) {
+    try {
+      Files.createFile(Files.createDirectories(Path.of(location, "jobs")).resolve("data"));
+      if (failing) {
+        throw new RefusalException("injected");
+      }
+      Files.createFile(Path.of(location, "savepoint"));
+      completedLocations.add(location);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -22,6 +22,13 @@ public interface ShardClaim {
   long resolveSequence(@Nullable SinkProgress current, History history) throws IOException;
 
   /**
+   * Throws as {@link #resolveSequence} does if {@code current} is from a later attempt. A sink that
+   * must fence the owner before it can resolve the sequence calls this first, so that a superseded
+   * attempt does not interrupt its successor. {@code current} may be out of date.
+   */
+  default void checkAttempt(SinkProgress current) throws IOException {}
+
+  /**
    * Returns up to 256 printable ASCII characters, to be stored atomically with the claim and kept
    * as {@link SinkProgress#metadata} through the writer's publications. A sink calls it once, after
    * its last {@link #resolveSequence}. It identifies the chunks, so progress without it matches no

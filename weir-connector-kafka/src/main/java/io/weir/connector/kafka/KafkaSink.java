@@ -242,10 +242,8 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
       throws IOException {
     var client = new BrokerClient(settings.withSharedConnections(context));
     try {
-      var writer =
-          new ShardWriter(settings, client, context, topic, shard, getShardCount(), limits);
-      writer.claimShard(claim);
-      return writer;
+      return new ShardWriter(
+          settings, client, context, topic, shard, getShardCount(), limits, claim);
     } catch (IOException | RuntimeException exception) {
       client.close();
       throw exception;

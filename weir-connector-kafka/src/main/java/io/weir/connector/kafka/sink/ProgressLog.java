@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
@@ -48,6 +49,10 @@ final class ProgressLog {
   interface TransactionListener {
     /** Takes the last transaction of each producer id, in the order of their records. */
     void handleTransactions(List<RecordedTransaction> transactions) throws IOException;
+  }
+
+  private interface TailQuery<T> {
+    @Nullable T findResult(TailReader reader) throws IOException;
   }
 
   private final LogScanner scanner;
@@ -83,23 +88,48 @@ final class ProgressLog {
    */
   @Nullable Tail findProgress(LongPredicate jobFilter, TransactionListener listener)
       throws IOException {
+    return scanTail(
+        jobFilter,
+        reader -> {
+          listener.handleTransactions(reader.listLastTransactions());
+          return reader.getTail();
+        });
+  }
+
+  /**
+   * Returns the last record that is known to be committed, also while another writer has a
+   * transaction open. Returns null if there is none, or the leader has no high watermark yet.
+   */
+  @Nullable ProgressRecord findCommittedRecord() throws IOException {
+    try {
+      return scanTail(_ -> true, reader -> reader.committed);
+    } catch (IOException exception) {
+      // Only a writer's append raises it: see ShardRecovery.
+      if (exception.getCause() instanceof OffsetNotAvailableException) {
+        return null;
+      }
+      throw exception;
+    }
+  }
+
+  /** Reads ever longer tails of the log until {@code query} has a result. */
+  private <T> @Nullable T scanTail(LongPredicate jobFilter, TailQuery<T> query) throws IOException {
     int index = partition.partition();
     long startOffset =
         requireNonNull(
             scanner.fetchOffsets(Set.of(index), ListOffsetsRequest.EARLIEST_TIMESTAMP).get(index));
     endOffset = requireNonNull(scanner.fetchEndOffsets(Set.of(index)).get(index));
-    Tail tail = null;
+    T result = null;
     for (long offset = endOffset, distance = MIN_TAIL_OFFSET_COUNT;
-        tail == null && offset > startOffset;
+        result == null && offset > startOffset;
         distance *= 8) {
       offset = Math.max(startOffset, endOffset - distance);
       var reader = new TailReader(jobFilter);
       scanner.scanBatches(
           Map.of(partition.partition(), offset), Map.of(partition.partition(), endOffset), reader);
-      listener.handleTransactions(reader.listLastTransactions());
-      tail = reader.getTail();
+      result = query.findResult(reader);
     }
-    return tail;
+    return result;
   }
 
   /** Orders transactions by their records, since the markers of two can be in either order. */

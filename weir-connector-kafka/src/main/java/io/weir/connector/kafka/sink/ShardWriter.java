@@ -31,7 +31,8 @@ import org.apache.kafka.common.utils.Timer;
  *
  * <p>Kafka fences in favor of the last producer to initialize, which may be a paused worker of an
  * old attempt. So each new writer reads the committed progress, and its claim fails if a later
- * attempt wrote that.
+ * attempt wrote that. It reads before the fence too, since an attempt that returns from a network
+ * partition would otherwise abort its successor's transactions.
  */
 public final class ShardWriter implements PipelinedWriter {
   /** How long committed chunks wait for the checkpoint of later ones in their transaction. */
@@ -71,7 +72,7 @@ public final class ShardWriter implements PipelinedWriter {
   /** False once a failure may have left writes in flight, which an abort must not overtake. */
   private boolean abortable = true;
 
-  /** Fences the shard's earlier writers. {@link #claimShard} must follow. */
+  /** Fences the shard's earlier writers, and continues where {@code claim} decides. */
   public ShardWriter(
       ClientSettings settings,
       BrokerClient client,
@@ -79,7 +80,8 @@ public final class ShardWriter implements PipelinedWriter {
       String topic,
       int shard,
       int shardCount,
-      LearnedLimits limits)
+      LearnedLimits limits,
+      ShardClaim claim)
       throws IOException {
     this.client = client;
     this.context = context;
@@ -103,6 +105,10 @@ public final class ShardWriter implements PipelinedWriter {
             topic);
     TopicDefinition progress = ProgressTopic.ensureTopic(client, progressTopic, shardCount, output);
     progressLog = new ProgressLog(client, progress, shard);
+    ProgressRecord committed = progressLog.findCommittedRecord();
+    if (committed != null) {
+      claim.checkAttempt(committed.toProgress(committed.sequence()));
+    }
     outputLog = new OutputLog(client, output);
     Map<TopicPartition, Node> leaders = output.getLeadersByPartition();
     leaders.put(progressLog.getPartition(), progress.leaders().get(shard));
@@ -125,9 +131,10 @@ public final class ShardWriter implements PipelinedWriter {
       throw exception;
     }
     chunkWriter = new ChunkWriter(context, topic, repacker, transactions, offsets);
+    claimShard(claim);
   }
 
-  public void claimShard(ShardClaim claim) throws IOException {
+  private void claimShard(ShardClaim claim) throws IOException {
     var recovery = new ShardRecovery(progressLog, outputLog, transactions, claim, context);
     ShardPosition position = recovery.resolvePosition();
     publishedSequence = position.sequence();

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gridcheck.kafka.Polling;
 import io.weir.api.connector.FencedException;
+import io.weir.api.connector.ShardClaim;
+import io.weir.api.connector.SinkProgress;
 import io.weir.api.connector.SinkWriter;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.SharedBroker;
@@ -30,6 +32,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -145,6 +148,33 @@ final class KafkaSinkTest {
     assertThat(reopened.getPublishedSequence()).isEqualTo(2);
     publishValues(reopened, 3, "c");
     assertThat(readValues()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void refusesAnOlderAttemptBeforeItFencesItsSuccessor() throws IOException {
+    SinkWriter replacement = openWriter(1, 2);
+    publishValues(replacement, 1, "a");
+    replacement.confirmPublication();
+    List<byte[]> chunks = List.of(createChunk(sink, 1, List.of("b")));
+    replacement.prepareChunks(chunks, 2);
+    var claim =
+        new ShardClaim() {
+          @Override
+          public void checkAttempt(SinkProgress current) throws FencedException {
+            throw new FencedException("attempt=" + current.attempt());
+          }
+
+          @Override
+          public long resolveSequence(@Nullable SinkProgress current, History history)
+              throws FencedException {
+            throw new FencedException("after the fence");
+          }
+        };
+
+    assertThatThrownBy(() -> sink.claimShard(createContext(1, 1), 0, claim))
+        .hasMessage("attempt=2");
+    replacement.publishChunks(chunks, 2);
+    assertThat(readValues()).containsExactly("a", "b");
   }
 
   /** Iceberg 10892. */

@@ -64,12 +64,19 @@ class CheckedClaim implements ShardClaim {
   }
 
   @Override
-  public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
-    if (current != null && isFencedBy(current)) {
+  public void checkAttempt(SinkProgress current) throws IOException {
+    if (isFencedBy(current)) {
       throw new IllegalStateException(
           shard.formatResetMessage(
               "the destination's progress is from attempt=%d, which does not precede attempt=%d"
                   .formatted(current.attempt(), shard.attempt())));
+    }
+  }
+
+  @Override
+  public long resolveSequence(@Nullable SinkProgress current, History history) throws IOException {
+    if (current != null) {
+      checkAttempt(current);
     }
     long sequence =
         switch (check.compareProgress(current, history)) {

@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Scale](scale.md)
 - [The grid job on the reference deployment](deployment.md)
 - [Alerts through the loss of a real zone](real-zones.md)
+- [Where the time goes at the full size](full-size.md)
 - [Nexmark](nexmark.md)
 
 ## Testing

@@ -72,6 +72,10 @@ final class SimulatedCluster {
   private final CreditLedger credits;
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   final Map<String, WorkerRuntime> workers = new TreeMap<>();
+
+  /** Of each worker's latest process. */
+  final Map<String, StateBackend> backends = new TreeMap<>();
+
   private final List<byte[]> logBatches = new ArrayList<>();
   private RegionRecord lastRecord;
 
@@ -233,6 +237,7 @@ final class SimulatedCluster {
               hasAmpleMemory ? 64 << 20 : (16 * 1024) << random.nextInt(7),
               hasAmpleMemory ? 1 << 30 : (1L << (5 * random.nextInt(6))) - 1,
               node);
+      backends.put(id, backend);
       workers.put(
           id,
           new WorkerRuntime(

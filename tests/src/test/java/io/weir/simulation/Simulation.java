@@ -146,6 +146,14 @@ final class Simulation {
     }
   }
 
+  /** Runs with all faults, and returns the transient state memory that the live workers keep. */
+  long runAndCountTransientBytes() {
+    runScenario(this::runWithAllFaults);
+    return cluster.workers.keySet().stream()
+        .mapToLong(id -> cluster.backends.get(id).getMemory().getTransientBytes())
+        .sum();
+  }
+
   /** Runs with a store that divides almost every checkpoint into stripes. */
   void runWithStripes() {
     cluster.store.stripeBytes = 16 << seed % 6;

@@ -13,8 +13,10 @@ import io.weir.api.function.JoinFunction;
 import io.weir.api.function.ProcessFunction;
 import io.weir.api.function.TemporalJoinFunction;
 import io.weir.api.function.WindowFunction;
+import io.weir.api.state.MapSpec;
 import io.weir.api.state.StateSpec;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +58,19 @@ public sealed interface Operation {
       WindowFunction<K, A, R> function,
       List<StateSpec> states,
       @Nullable EarlyResults<K, A, R> early)
-      implements Combining {}
+      implements Combining {
+    /**
+     * Returns the function's {@link WindowFunction#getSpeculationLead}, up to the input's {@code
+     * latenessMillis}, or 0 if the windows or the states preclude speculation.
+     */
+    public long getSpeculationLeadMillis(long latenessMillis) {
+      return (windows instanceof Windows.Aligned && !(windows instanceof Windows.Sliding))
+              && states.stream().noneMatch(MapSpec.class::isInstance)
+          ? Math.clamp(
+              TimeUnit.MILLISECONDS.convert(function.getSpeculationLead()), 0, latenessMillis)
+          : 0;
+    }
+  }
 
   /** See {@link io.weir.api.AggregatedStream#processWithEarlyResults}. */
   record EarlyResults<K, A, R>(long delayMillis, WindowFunction<K, A, R> function) {}

@@ -33,6 +33,7 @@ final class CompilerOptions {
           "connector.kafka.KafkaSink",
           "runtime.operator.keyed.",
           "runtime.operator.window.",
+          "runtime.operator.OutputCapture",
           "runtime.edge.SinkEdge",
           "state.keyed.Namespace",
           "state.memory.");
@@ -66,6 +67,9 @@ final class CompilerOptions {
           "runPendingWork",
           "runSlice",
           "fireWindows",
+          "runCalls",
+          "releaseSegment",
+          "packRange",
           "sendBuffer",
           "flushBatch",
           "writeAppends",

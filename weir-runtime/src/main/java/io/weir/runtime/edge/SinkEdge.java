@@ -1,7 +1,5 @@
 package io.weir.runtime.edge;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
@@ -10,10 +8,13 @@ import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.OutputChannel;
+import io.weir.runtime.operator.CapturableEdge;
 import io.weir.runtime.operator.OperatorException;
+import io.weir.runtime.operator.OutputCapture;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Records;
 import io.weir.state.ScratchBuffers;
+import io.weir.state.memory.TransientBytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Encodes each record for a keyed sink and sends it to its shard. Where it can, it packs records
  * into the sink's chunks, so that the shard visits none of them.
  */
-final class SinkEdge extends OutputEdge {
+final class SinkEdge extends OutputEdge implements CapturableEdge {
   /** The destination needs more requests for smaller chunks, or the shard merges them again. */
   private static final int EFFICIENT_CHUNK_INPUT_BYTES = 32 * 1024;
 
   /** Fewer bytes barely compress. */
   private static final int MIN_CHUNK_INPUT_BYTES = 4 * 1024;
-
-  /** Fits one request within Kafka's default limit of 1 MB, which a broker serves one at a time. */
-  private static final int MAX_CHUNK_INPUT_BYTES = 832 * 1024;
 
   /** The form in which records leave. */
   private enum Mode {
@@ -58,6 +56,14 @@ final class SinkEdge extends OutputEdge {
   /** The size of the latest chunk, divided by that of its records. */
   private double packingRatio = 1;
 
+  /** If it is set, it takes the records, with shard 0 as {@link #firstTarget}. */
+  private @Nullable OutputCapture capture;
+
+  private int firstTarget;
+
+  /** The records that captures have taken, without those in the parts that have been sent. */
+  private long withheldCount;
+
   @SuppressWarnings("unchecked")
   SinkEdge(EdgeSetup setup, ProgressSource progress, Sink<?> sink) {
     super(setup, progress);
@@ -78,9 +84,70 @@ final class SinkEdge extends OutputEdge {
 
   @Override
   void writeRecord(Object value) {
+    withheldCount += capture == null ? 0 : 1;
     encoded.setPosition(0);
     int hash = encoder.encodeRecord(value, encoded);
     int shard = fixedShard < 0 ? Math.floorMod(hash, channels.length) : fixedShard;
+    if (capture == null) {
+      routeRecord(hash, shard);
+    } else {
+      writeBareRecord(capture.selectBuffer(firstTarget + shard, encoded.getPosition()));
+    }
+    encoded = ScratchBuffers.recycleBuffer(encoded);
+  }
+
+  @Override
+  public long getRecordCount() {
+    return super.getRecordCount() - withheldCount;
+  }
+
+  @Override
+  public boolean permitsCapture() {
+    return mode != Mode.RECORDS_WITH_HEADERS;
+  }
+
+  @Override
+  public int getShardCount() {
+    return channels.length;
+  }
+
+  @Override
+  public void setCapture(@Nullable OutputCapture newCapture, int newFirstTarget) {
+    capture = newCapture;
+    firstTarget = newFirstTarget;
+  }
+
+  @Override
+  public void sendPart(int shard, int recordCount, TransientBytes bytes) {
+    if (buffers.length > 0) {
+      sendBuffer(shard);
+    }
+    bytes.readBytes(channels[shard].getBatch());
+    withheldCount -= recordCount;
+    finishRecord(channels[shard]);
+  }
+
+  @Override
+  public void packRange(int shard, byte[] array, int start, int end, ByteWriter output) {
+    if (builder == null || end - start < getMinInputBytes(shard)) {
+      output.writeBytes(array, start, end - start);
+      return;
+    }
+    int recordCount = 0;
+    int inputBytes = 0;
+    for (int position = start; position < end; position += Records.getLength(array, position)) {
+      int length = Records.getLength(array, position) - Integer.BYTES;
+      builder.addRecord(array, position + Integer.BYTES, length);
+      recordCount++;
+      inputBytes += length + 1;
+    }
+    byte[] chunk = builder.finishChunk();
+    output.writeInt(Records.CHUNK_PREFIX);
+    Records.writeChunk(output, recordCount, chunk);
+    packingRatio = (double) chunk.length / inputBytes;
+  }
+
+  private void routeRecord(int hash, int shard) {
     switch (mode) {
       case RECORDS_WITH_HEADERS -> writeWithHeader(fixedShard < 0 ? hash : 0, channels[shard]);
       case BARE_RECORDS -> {
@@ -94,7 +161,6 @@ final class SinkEdge extends OutputEdge {
         }
       }
     }
-    encoded = ScratchBuffers.recycleBuffer(encoded);
   }
 
   @Override
@@ -186,34 +252,12 @@ final class SinkEdge extends OutputEdge {
   private void sendBuffer(int shard) {
     OutputChannel channel = channels[shard];
     byte[] array = buffers[shard].getArray();
-    int end = buffers[shard].getPosition();
-    if (end < getMinInputBytes(shard)) {
-      channel.getBatch().writeBytes(array, 0, end);
-      finishRecord(channel);
-    } else {
-      sendChunk(channel, array, end);
-    }
+    packRange(shard, array, 0, buffers[shard].getPosition(), channel.getBatch());
+    finishRecord(channel);
     buffers[shard].setPosition(0);
     if (array.length > 2 * maxInputBytes) {
       // Otherwise each shard's buffer would keep the size of its largest record.
       buffers[shard] = new ByteWriter();
     }
-  }
-
-  private void sendChunk(OutputChannel channel, byte[] array, int end) {
-    ChunkBuilder chunkBuilder = requireNonNull(builder);
-    int recordCount = 0;
-    int inputBytes = 0;
-    for (int start = 0; start < end; start += Records.getLength(array, start)) {
-      int length = Records.getLength(array, start) - Integer.BYTES;
-      chunkBuilder.addRecord(array, start + Integer.BYTES, length);
-      recordCount++;
-      inputBytes += length + 1;
-    }
-    byte[] chunk = chunkBuilder.finishChunk();
-    channel.getBatch().writeInt(Records.CHUNK_PREFIX);
-    Records.writeChunk(channel.getBatch(), recordCount, chunk);
-    packingRatio = (double) chunk.length / inputBytes;
-    finishRecord(channel);
   }
 }

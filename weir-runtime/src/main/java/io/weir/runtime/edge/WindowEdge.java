@@ -46,7 +46,7 @@ final class WindowEdge extends OutputEdge {
 
   private final long latenessMillis;
 
-  /** The log time from the end of a window to its first results. */
+  /** The log time from the end of a window to the first calls of its functions. */
   private final long resultDelayMillis;
 
   private final String section;
@@ -106,7 +106,9 @@ final class WindowEdge extends OutputEdge {
     latenessMillis =
         setup.graph().getInputProperties(setup.getEdge().consumer(), 0).latenessMillis();
     resultDelayMillis =
-        operation.early() == null ? latenessMillis : operation.early().delayMillis();
+        Math.min(
+            operation.early() == null ? latenessMillis : operation.early().delayMillis(),
+            latenessMillis - operation.getSpeculationLeadMillis(latenessMillis));
     section = SECTION_PREFIX + setup.edgeIndex();
     if (combiner != null) {
       combiner.flushSnapshot(setup.context().restored(), SECTION_PREFIX + baseEdgeIndex);

@@ -47,6 +47,14 @@ public interface Operator {
     return false;
   }
 
+  /**
+   * Performs a small part of the work that only shortens later work, and returns true if there was
+   * any. It emits nothing, and is called only while no background work is pending.
+   */
+  default boolean runSpeculativeWork() {
+    return false;
+  }
+
   /** Returns true if the pending work should get only the time that records leave. */
   default boolean hasOnlyBackgroundWork() {
     return false;

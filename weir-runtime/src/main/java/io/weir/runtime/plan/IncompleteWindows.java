@@ -13,6 +13,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SourceStart;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -157,6 +158,11 @@ public final class IncompleteWindows {
       @Override
       public OptionalLong getPrefetchNamespace(Window window) {
         return function.getPrefetchNamespace(window);
+      }
+
+      @Override
+      public Duration getSpeculationLead() {
+        return function.getSpeculationLead();
       }
     };
   }

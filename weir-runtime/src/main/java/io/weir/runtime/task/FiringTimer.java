@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
  * Measures how a task spends the time from the first to the last firing step of a close, and logs
  * that at the debug level for {@code benchmarks/workloads/grid/close-phases}.
  */
+@SuppressWarnings("EnumOrdinal")
 final class FiringTimer {
   private static final Logger LOGGER = LoggerFactory.getLogger(FiringTimer.class);
 

@@ -13,6 +13,7 @@ import io.weir.runtime.operator.Emitter;
 import io.weir.runtime.operator.LoadingOperator;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.OutputCapture;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.RestoredStamps;
 import io.weir.runtime.operator.Stages;
@@ -268,7 +269,8 @@ final class OperatorChain {
       case Operation.AggregateWindows<?, ?, ?> aggregate ->
           WindowOperators.createAggregator(
               createKeyedSetup(node, targets),
-              (Operation.AggregateWindows<Object, Object, Object>) aggregate);
+              (Operation.AggregateWindows<Object, Object, Object>) aggregate,
+              selectCapturableEdges());
       case Operation.GroupWindows<?, ?, ?, ?> group ->
           WindowOperators.createCoGroup(
               createKeyedSetup(node, targets),
@@ -300,6 +302,16 @@ final class OperatorChain {
             targets,
             key -> deletionEdges.forEach(edge -> edge.writeDeletion(key))),
         GraphChecks.findRefusal(setup.graph(), setup.getPlan()).isEmpty());
+  }
+
+  /** Returns null unless only stateless operators and certain sinks follow the head. */
+  private OutputCapture.@Nullable Edges selectCapturableEdges() {
+    return stamper == null
+            && vertex.nodes().stream()
+                .skip(1)
+                .allMatch(node -> node.operation() instanceof Operation.Stateless)
+        ? OutputCapture.Edges.selectEdges(outputEdges.values())
+        : null;
   }
 
   private KeyedSetup createKeyedSetup(Node node, Emitter.Targets targets) {

@@ -155,6 +155,7 @@ public final class Task {
     FiringTimer.Outcome outcome = runBackgroundStep();
     worked |=
         outcome == FiringTimer.Outcome.FIRED
+            || (outcome == FiringTimer.Outcome.NO_CLOSED_WINDOW && runSpeculativeStep())
             || (outcome == FiringTimer.Outcome.BUDGET_EXHAUSTED
                 && chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords));
     finishSlice(sliceStartNanos, backgroundStartNanos);
@@ -280,6 +281,15 @@ public final class Task {
     recordWork();
     pacer.finishFiringStep();
     return FiringTimer.Outcome.FIRED;
+  }
+
+  /** A rollback need not repeat this work, so it requests no checkpoint. */
+  private boolean runSpeculativeStep() {
+    boolean worked = inputOperator.runSpeculativeWork();
+    if (worked) {
+      pacer.yieldCore();
+    }
+    return worked;
   }
 
   private boolean runStep() {

@@ -130,13 +130,17 @@ final class TaskPacer {
     return hasFired && hasRequested() && countOutputBytes() > budgetEndBytes;
   }
 
+  void finishFiringStep() {
+    hasFired = true;
+    yieldCore();
+  }
+
   /**
    * Firing occupies every core, so it lets the threads that fetch, write and publish run first.
    * Yields take at most half of the time, so that other processes cannot starve the task.
    */
   @SuppressWarnings("ThreadPriorityCheck")
-  void finishFiringStep() {
-    hasFired = true;
+  void yieldCore() {
     long startNanos = scheduler.getNanoTime();
     if (startNanos - nextYieldNanos >= 0) {
       Thread.yield();

@@ -1,6 +1,8 @@
 package io.weir.state.keyed;
 
+import io.weir.api.io.ByteWriter;
 import io.weir.state.KeyedSnapshot;
+import io.weir.state.memory.TransientBytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,9 @@ public interface KeyedStore extends AutoCloseable {
 
   /** Sets what runs, on any thread, when one of those two waits has ended. */
   void setReadListener(Runnable listener);
+
+  /** Calls {@link TransientBytes#tryCopy} with this store's memory. The caller frees the copy. */
+  @Nullable TransientBytes tryCopyBytes(ByteWriter source);
 
   /** Returns an estimate of the bytes in memory and in files. */
   long getSizeBytes();

@@ -1,8 +1,10 @@
 package io.weir.state.keyed;
 
+import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.KeyedSnapshot;
 import io.weir.state.memory.NativeMemory;
+import io.weir.state.memory.TransientBytes;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +139,11 @@ public final class LayeredStore implements KeyedStore {
   public void setReadListener(Runnable listener) {
     directory.reads.prefetches.setListener(listener);
     directory.reads.readAheads.setListener(listener);
+  }
+
+  @Override
+  public @Nullable TransientBytes tryCopyBytes(ByteWriter source) {
+    return TransientBytes.tryCopy(memory, source);
   }
 
   @Override

@@ -188,6 +188,11 @@ final class Namespace {
     return layers.drain.pollEntry(layers);
   }
 
+  void removeEntriesThrough(StoredKey key) {
+    markChanged();
+    layers.drain.setPosition(key);
+  }
+
   /**
    * Writes the changes since the last call. Appends come first, since a later full entry includes
    * them.

@@ -1,9 +1,12 @@
 package io.weir.state.keyed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
+import io.weir.state.file.StoredKey;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import java.util.NavigableMap;
@@ -162,6 +165,11 @@ final class NamespaceTable implements StateTable {
     key.wrapRange(entry.key.hash, entry.key.array, entry.key.offset, entry.key.length);
     value.wrapRange(entry.key.array, entry.getValueOffset(), entry.valueLength);
     return true;
+  }
+
+  @Override
+  public void removeEntriesThrough(long namespace, StoredKey key) {
+    requireNonNull(lookUpNamespace(namespace)).removeEntriesThrough(key);
   }
 
   Namespace openNamespace(long namespace) {

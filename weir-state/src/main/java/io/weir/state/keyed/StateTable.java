@@ -3,6 +3,7 @@ package io.weir.state.keyed;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.state.StateKey;
+import io.weir.state.file.StoredKey;
 import io.weir.state.memory.EntryCursor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -112,4 +113,7 @@ public interface StateTable {
    * @return false if the namespace is empty, after which {@link #findNamespace} skips it
    */
   boolean pollEntry(long namespace, StateKey key, ByteReader value);
+
+  /** Has the effect of polls up to {@code key}, an entry of {@code namespace}, at a fixed cost. */
+  void removeEntriesThrough(long namespace, StoredKey key);
 }

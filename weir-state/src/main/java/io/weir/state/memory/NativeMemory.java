@@ -37,6 +37,7 @@ public final class NativeMemory {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong coldBytes = new AtomicLong();
   private final AtomicLong undoBytes = new AtomicLong();
+  private final AtomicLong transientBytes = new AtomicLong();
   private final HeapBudget heap;
   private volatile long budgetBytes;
 
@@ -68,9 +69,14 @@ public final class NativeMemory {
     return usedBytes.get();
   }
 
-  /** Returns true if tables should move to files. */
+  /** Returns the part of {@link #getUsedBytes} that {@link TransientBytes} have. */
+  public long getTransientBytes() {
+    return transientBytes.get();
+  }
+
+  /** Returns true if tables should move to files. That includes any use beyond the budget. */
   public boolean isUnderPressure() {
-    return usedBytes.get() > budgetBytes / 4 * 3;
+    return countTableBytes() > budgetBytes / 4 * 3;
   }
 
   /** Accounts for tables that can leave memory without slowing any lookup. */
@@ -80,7 +86,7 @@ public final class NativeMemory {
 
   /** Returns true if the eviction of all cold tables would end the pressure, with a margin. */
   public boolean fitsHotTables() {
-    return usedBytes.get() - coldBytes.get() <= budgetBytes / 8 * 5;
+    return countTableBytes() - coldBytes.get() <= budgetBytes / 8 * 5;
   }
 
   /** Returns true if tables must move to files, even those that are about to be dropped. */
@@ -91,6 +97,25 @@ public final class NativeMemory {
   /** Accounts for before-images. Returns the ratio of all of them to their share of the budget. */
   double addUndoBytes(long delta) {
     return (double) undoBytes.addAndGet(delta) / Math.max(MIN_UNDO_LIMIT_BYTES, budgetBytes / 4);
+  }
+
+  /** Returns false if {@link TransientBytes} must not take {@code byteCount} more. */
+  boolean tryReserveTransientBytes(int byteCount) {
+    if (transientBytes.addAndGet(byteCount) <= budgetBytes / 4
+        && usedBytes.get() + byteCount <= budgetBytes / 16 * 15) {
+      return true;
+    }
+    releaseTransientBytes(byteCount);
+    return false;
+  }
+
+  void releaseTransientBytes(int byteCount) {
+    transientBytes.addAndGet(-byteCount);
+  }
+
+  /** Includes the transient bytes beyond their share, which a lowered budget can leave. */
+  private long countTableBytes() {
+    return usedBytes.get() - Math.min(transientBytes.get(), budgetBytes / 4);
   }
 
   long allocateBytes(long byteCount) {

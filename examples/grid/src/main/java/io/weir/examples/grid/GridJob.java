@@ -46,7 +46,7 @@ public final class GridJob implements Job, Bootstrap {
     EventTime<Reading> readingTime =
         EventTime.withinLogTime(
                 Reading::ts,
-                Duration.ofMillis(parameters.getLong("lateness-ms", 60_000, 0)),
+                Duration.ofMillis(getLatenessMillis(parameters)),
                 Duration.ofMillis(parameters.getLong("max-skew-ms", 60_000, 0)))
             .withFixedPartitions()
             .withoutJumpConfirmation()
@@ -137,17 +137,29 @@ public final class GridJob implements Job, Bootstrap {
         .process(
             "score",
             ScoredWindow.class,
-            WindowFunction.withPrefetch(
-                slotFunction,
-                (window, summary, context) -> {
-                  ListState<Sample> history =
-                      context.getState(historySpec, slotFunction.applyAsLong(window));
-                  context.emit(
-                      ScoredWindow.scoreWindow(
-                          context.getKey(), window.start(), summary, history.get()));
-                  history.add(summary.toSample());
-                }),
+            WindowFunction.withSpeculation(
+                getSpeculationLead(parameters),
+                WindowFunction.withPrefetch(
+                    slotFunction,
+                    (window, summary, context) -> {
+                      ListState<Sample> history =
+                          context.getState(historySpec, slotFunction.applyAsLong(window));
+                      context.emit(
+                          ScoredWindow.scoreWindow(
+                              context.getKey(), window.start(), summary, history.get()));
+                      history.add(summary.toSample());
+                    })),
             historySpec);
+  }
+
+  private static long getLatenessMillis(Parameters parameters) {
+    return parameters.getLong("lateness-ms", 60_000, 0);
+  }
+
+  /** Scoring needs some seconds, and the later it starts, the fewer readings are still missing. */
+  private static Duration getSpeculationLead(Parameters parameters) {
+    long defaultMillis = Math.min(20_000, getLatenessMillis(parameters) / 10 * 9);
+    return Duration.ofMillis(parameters.getLong("speculation-ms", defaultMillis, 0));
   }
 
   private static long getSeasonWindows(Parameters parameters) {

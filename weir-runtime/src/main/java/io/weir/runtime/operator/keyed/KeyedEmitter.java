@@ -20,6 +20,7 @@ import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The context of a keyed function: its outputs, its current key and that key's declared state. */
 public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object> {
@@ -62,6 +63,18 @@ public class KeyedEmitter extends Emitter implements KeyedContext<Object, Object
     for (ClearedMaps maps : clearedMaps) {
       maps.deleteMappings(DELETIONS_PER_CALL);
     }
+  }
+
+  /** Sends the writes of all states, which must not be maps, to {@code writes}, or ends that. */
+  public final void deferWrites(@Nullable DeferredWrites writes) {
+    for (int index = 0; index < accesses.length; index++) {
+      accesses[index].deferWrites(writes, index);
+    }
+  }
+
+  /** Applies what {@link DeferredWrites#finishCall} has written for {@code callKey}. */
+  public final void applyWrites(StateKey callKey, ByteReader writes) {
+    DeferredWrites.applyCall(writes, callKey, accesses);
   }
 
   final StateKey getKeyBytes() {

@@ -18,6 +18,7 @@ import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
+import io.weir.state.memory.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,10 @@ final class StateAccess<V> {
   /** 0 if values do not expire. */
   private final long timeToLiveMillis;
 
+  /** If it is set, it takes the writes of a value or list instead of {@link #table}. */
+  private @Nullable DeferredWrites deferred;
+
+  private int stateIndex;
   private ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
 
@@ -64,7 +69,17 @@ final class StateAccess<V> {
 
   /** Returns a reader of the entry, valid until the next call, or null if it is absent. */
   @Nullable ByteReader readEntry(long namespace, StateKey key) {
-    return table.getValue(namespace, key, clearBuffer()) ? readBuffer() : null;
+    boolean found = table.getValue(namespace, key, clearBuffer());
+    if (deferred != null && deferred.hasWrites()) {
+      return deferred.overlayValue(stateIndex, namespace, found, buffer) ? readOverlay() : null;
+    }
+    return found ? readBuffer() : null;
+  }
+
+  /** {@code index} identifies this state in {@code writes}. Null ends the deferral. */
+  void deferWrites(@Nullable DeferredWrites writes, int index) {
+    deferred = writes;
+    stateIndex = index;
   }
 
   ByteReader readBuffer() {
@@ -100,12 +115,13 @@ final class StateAccess<V> {
       @Override
       public void set(V value) {
         codec.writeValue(requireNonNull(value, "value is null: use clear()"), startValue());
-        putBuffer(namespace, key);
+        writeBuffer(Entry.PUT, namespace, key);
       }
 
       @Override
       public void clear() {
-        table.removeEntry(namespace, key);
+        clearBuffer();
+        writeBuffer(Entry.DELETE, namespace, key);
       }
     };
   }
@@ -131,13 +147,13 @@ final class StateAccess<V> {
       @Override
       public void add(V element) {
         codec.writeValue(requireNonNull(element, "element is null"), startValue());
-        table.appendElement(namespace, key, buffer.getArray(), 0, buffer.getPosition());
-        recycleBuffer();
+        writeBuffer(Entry.APPEND, namespace, key);
       }
 
       @Override
       public void clear() {
-        table.removeEntry(namespace, key);
+        clearBuffer();
+        writeBuffer(Entry.DELETE, namespace, key);
       }
     };
   }
@@ -151,6 +167,34 @@ final class StateAccess<V> {
 
   ClearedMaps getClearedMaps() {
     return requireNonNull(clearedMaps);
+  }
+
+  /** {@code kind} is one of {@link Entry}. */
+  void writeEntry(int kind, long namespace, StateKey key, byte[] array, int offset, int length) {
+    switch (kind) {
+      case Entry.PUT -> table.putValue(namespace, key, array, offset, length);
+      case Entry.DELETE -> table.removeEntry(namespace, key);
+      default -> table.appendElement(namespace, key, array, offset, length);
+    }
+  }
+
+  private void writeBuffer(int kind, long namespace, StateKey key) {
+    if (deferred == null) {
+      writeEntry(kind, namespace, key, buffer.getArray(), 0, buffer.getPosition());
+    } else {
+      deferred.addWrite(kind, stateIndex, namespace, buffer);
+    }
+    recycleBuffer();
+  }
+
+  /** Like {@link #readBuffer}, but skips the elements beyond a list's maximum length. */
+  private ByteReader readOverlay() {
+    ByteReader entry = readBuffer();
+    if (spec instanceof ListSpec<?> list) {
+      entry.skipBytes(
+          Entry.findListStart(buffer.getArray(), 0, buffer.getPosition(), list.maxLength()));
+    }
+    return entry;
   }
 
   private void recycleBuffer() {

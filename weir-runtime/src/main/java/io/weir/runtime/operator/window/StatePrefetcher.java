@@ -22,8 +22,13 @@ final class StatePrefetcher {
 
   private long prefetchedStart = StateTable.NO_NAMESPACE;
 
+  /** The function can be called from {@code firingLeadMillis} before the end of a window on. */
   StatePrefetcher(
-      OperatorContext context, Windows.Aligned windows, Panes panes, KeyedEmitter functionContext) {
+      OperatorContext context,
+      Windows.Aligned windows,
+      Panes panes,
+      KeyedEmitter functionContext,
+      long firingLeadMillis) {
     this.panes = panes;
     this.functionContext = functionContext;
     long maxLeadMillis =
@@ -31,7 +36,8 @@ final class StatePrefetcher {
             ? Math.min(MAX_LEAD_MILLIS, fixed.slideMillis() / 2)
             : MAX_LEAD_MILLIS;
     this.leadMillis =
-        maxLeadMillis
+        firingLeadMillis
+            + maxLeadMillis
             - maxLeadMillis * 7 / 8 * context.getTaskIndex() / context.vertex().parallelism();
   }
 

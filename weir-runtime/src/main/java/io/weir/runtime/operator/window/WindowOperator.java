@@ -39,6 +39,8 @@ final class WindowOperator implements Operator {
   private final InputWatermarks watermarks;
   private final WindowFiring firing;
   private final @Nullable EarlyFiring early;
+  private final KeyedEmitter functionContext;
+  private final @Nullable Speculation speculation;
   private final StatePrefetcher prefetcher;
   private final PaneBatch batch;
 
@@ -48,6 +50,9 @@ final class WindowOperator implements Operator {
   /** The earliest unfired window that may have records. */
   private Window nextWindow = NO_WINDOW;
 
+  /** Null, or for {@code nextWindow}. */
+  private @Nullable SpeculativeFiring speculative;
+
   /** Packing can move {@code nextWindow} before the watermark, which must not lower this. */
   private long outputTime = Times.UNKNOWN;
 
@@ -56,7 +61,9 @@ final class WindowOperator implements Operator {
       Windows.Aligned windows,
       List<StateSpec> states,
       Panes panes,
-      Operation.@Nullable EarlyResults<Object, Object, Object> earlyResults) {
+      Operation.@Nullable EarlyResults<Object, Object, Object> earlyResults,
+      @Nullable Speculation speculation) {
+    this.speculation = speculation;
     this.current = setup.context().record();
     this.signals = setup.context().signals();
     this.bounds = WindowBounds.createBounds(windows, setup.context().vertex());
@@ -67,14 +74,20 @@ final class WindowOperator implements Operator {
     this.panes = panes;
     this.tables = panes.getTables().toArray(PaneTable[]::new);
     this.watermarks = new InputWatermarks(setup);
-    KeyedEmitter functionContext = setup.createEmitter(states);
+    functionContext = setup.createEmitter(states);
     this.firing =
         !(windows instanceof Windows.Sliding) && panes instanceof AccumulatorPanes accumulators
             ? new DrainingFiring(accumulators, functionContext)
             : new MergingFiring(setup, bounds, panes, functionContext);
     this.early =
         EarlyFiring.restoreFiring(setup, bounds, earlyResults, tables[0].unpacked, functionContext);
-    this.prefetcher = new StatePrefetcher(setup.context(), windows, panes, functionContext);
+    this.prefetcher =
+        new StatePrefetcher(
+            setup.context(),
+            windows,
+            panes,
+            functionContext,
+            speculation == null ? 0 : speculation.leadMillis());
     findNextWindow();
   }
 
@@ -95,6 +108,9 @@ final class WindowOperator implements Operator {
       while (batch.selectGroup()) {
         if (early != null) {
           early.recordChanges(batch);
+        }
+        if (speculative != null && batch.getPane() == nextWindow.start()) {
+          speculative.recordChanges(batch.entries.hashes, batch.entries.getCount());
         }
         panes.storeRecords(port, batch);
         if (batch.getPane() < firstPane) {
@@ -125,8 +141,23 @@ final class WindowOperator implements Operator {
     if (early != null) {
       early.closeCursor();
     }
-    fireWindows();
+    if (speculative == null || !speculative.releaseNext()) {
+      fireWindows();
+    }
     return true;
+  }
+
+  @Override
+  public boolean runSpeculativeWork() {
+    if (speculative == null
+        && speculation != null
+        && firstPane != StateTable.NO_NAMESPACE
+        && watermarks.getMinimum()
+            >= Times.subtractMillis(nextWindow.end(), speculation.leadMillis())
+        && findPackedPort() < 0) {
+      speculative = speculation.startFiring(nextWindow, functionContext);
+    }
+    return speculative != null && speculative.computeNext();
   }
 
   /** Firing yields to records, unless the following window has closed too. */
@@ -145,11 +176,26 @@ final class WindowOperator implements Operator {
   @Override
   public void writeSnapshot(SnapshotWriter snapshot) {
     firing.writeSnapshot(snapshot);
+    if (speculative != null) {
+      speculative.closeCursor();
+    }
     if (early != null) {
       early.writeSnapshot(snapshot);
     }
     if (zoneCheck != null) {
       zoneCheck.writeSnapshot(snapshot, ZONE_SECTION, getOutputTime());
+    }
+  }
+
+  @Override
+  public void close() {
+    discardSpeculation();
+  }
+
+  private void discardSpeculation() {
+    if (speculative != null) {
+      speculative.discardSegments(0);
+      speculative = null;
     }
   }
 
@@ -198,6 +244,7 @@ final class WindowOperator implements Operator {
   }
 
   private boolean unpackEntry(int port) {
+    discardSpeculation();
     return tables[port].unpackEntry((pane, key, value) -> panes.storeEntry(port, pane, key, value));
   }
 
@@ -211,6 +258,9 @@ final class WindowOperator implements Operator {
     } else {
       long start = firing.findWindowStart(firstPane);
       nextWindow = new Window(start, bounds.findWindowEnd(start));
+    }
+    if (speculative != null && !speculative.window.equals(nextWindow)) {
+      discardSpeculation();
     }
   }
 }

@@ -1,0 +1,45 @@
+# Speculative firing
+
+**Problem.** A close of 8 million windows took 2.0 to 2.3 s, and a process's first 3.0 to 3.2 s, against a target of 1.5 s.
+
+## Where the time went
+
+`benchmarks/grid delay --duration 72` at 2 million readings/s, with the engine on 16 of 32 idle AMD EPYC vCPUs: 16 window tasks on 3 workers of 4 event loops. `benchmarks/workloads/grid/close-phases` prints these figures.
+Output was not verified. Times are ms since the close, at which half, 90% and all of the tasks, workers or shards had finished. The table has one run; four other later closes were visible after 2,022 to 2,288 ms, and one after 4,039.
+
+| phase | first close | later close | limit |
+| --- | --- | --- | --- |
+| the watermark arrives | 169, 178, 182 | 115, 117, 118 | 30: a heartbeat and a fetch |
+| firing, scoring, history, encoding and compression, which are interleaved | 2,910, 2,989, 3,003 | 1,906, 2,193, 2,217 | 400: 0.7 µs per window on 14 cores |
+| the last of 32 and 39 checkpoints is written | 3,030 | 2,237, 2,238, 2,238 | 300: 450 MB at 1.6 GB/s, beside the firing |
+| it has committed, and is published | 3,037, 3,038, 3,038 | 2,249, 2,251, 2,251 | |
+| the consumer has the last window | 3,044 | 2,252 | 600: 8 threads at 0.6 µs per record, beside the firing |
+
+| a window task's time from its first window to its last, ms | first close: mean, last task | later close: mean, last task |
+| --- | --- | --- |
+| computing: firing | 1,431, 1,488 | 764, 672 |
+| computing: new readings, and compression and deltas at markers | 792, 923 | 496, 527 |
+| waiting for one of its worker's loops | 533, 452 | 623, 901 |
+| waiting for credit, the byte budget, memory or reads | below 1 | below 1 |
+
+The engine kept 13.9 to 14.6 of its 16 vCPUs busy, so the close was bound by CPU time: about 1.9 µs per window on the loops, of which zstd takes a third.
+Sending, writing and publishing overlapped with it, and added 35 to 45 ms. The last tasks of a later close were on the worker with six tasks instead of five. In a first close, the JIT compilers took 1.5 cores.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Cheaper firing | [The terms](close-cost.md) are many, and each is within about twice its floor. An estimated 25% would leave a first close at 2.3 s. |
+| Fire early, and hold the output in open transactions | A transaction cannot drop one record, and checkpoints would have to store provisional state. |
+| Cache each key's encoded result | Exact to the key, but 1.8 GB, and compression stays in the close. |
+| **Cache packed output and deferred writes by key range, and repair it** | Chosen. |
+
+The cache is in no checkpoint, so the protocol, the stored formats and recovery are unchanged. The release of a range is one step that equals the firing of its keys.
+
+**Late records.** A range of 17,000 keys gives each of 64 partitions a batch that compresses well, but 600 late readings would then spoil 70% of the ranges. So a repair drops only the chunks of the shard that a changed key emitted to, about 1,000 keys.
+A call with results for several shards makes any repair of its range a whole one. From two changes per chunk on, a task drops all results, since repairs would cost more than the rest saves.
+
+**Why the user declares it.** The function sees accumulators that never become final, which neither a rollback nor a region's copy causes. Weir cannot know whether it has side effects, nor how late its input is.
+
+**Memory.** The cache has 70 bytes per key, 185 MB on each of the three workers. That is nearly half of their old generation, and as ordinary state memory it would have evicted the open windows.
+It uses the quarter of the state budget above the pressure threshold, which is otherwise free until a flush.

@@ -90,7 +90,7 @@ public final class GridJob implements Job, Bootstrap {
     if (parameters.getChoice("regions", "true", "false").equals("true")) {
       // An alert then waits for no checkpoint of the windows.
       Region alerts = graph.addRegion("alerts", "alerts", "rejects");
-      alerts.setMaxParallelism(parameters.getInt("alert-parallelism", 4, 1));
+      alerts.setMaxParallelism(parameters.getInt("alert-parallelism", 8, 1));
       alerts.setCheckpointInterval(
           Duration.ofMillis(parameters.getLong("alert-interval-ms", 10, 1)));
     }

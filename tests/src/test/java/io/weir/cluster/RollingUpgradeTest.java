@@ -22,6 +22,8 @@ final class RollingUpgradeTest {
   private static final String CURRENT = Release.CURRENT.name();
   private static final String NEXT = CURRENT + ".next";
   private static final int VERSION = FormatVersion.getLatest();
+  private static final String REFUSAL =
+      "the cluster has been finalized at formatVersion=" + (VERSION + 1);
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -68,12 +70,14 @@ final class RollingUpgradeTest {
     killNode(cluster.findNode("worker-3"));
     cluster.waitForCommit("counter");
     waitForTasksOn(NEXT);
+    assertThat(createSavepoint("before")).isEqualTo(VERSION);
+    checkRefusalOfNextSavepoint(directory.resolve("before"));
     returnToCurrentRelease();
 
-    cluster.runWeir("cluster start --workers 2").requireSuccess();
-    runNext("node restart").requireSuccess();
-    assertThat(createSavepoint("before")).isEqualTo(VERSION);
-    runNext("cluster finalize").requireSuccess();
+    runNext("node restart --id coordinator-1,coordinator-2,coordinator-3,worker-3")
+        .requireSuccess();
+    waitForTasksOn(NEXT);
+    finalizeWithPausedWorker();
     assertThat(createSavepoint("after")).isEqualTo(VERSION + 1);
     checkRefusalOfCurrentRelease();
 
@@ -89,14 +93,38 @@ final class RollingUpgradeTest {
     cluster.waitForCommit("counter");
   }
 
+  private void checkRefusalOfNextSavepoint(Path location) throws IOException {
+    Files.write(location.resolve("savepoint"), new byte[] {(byte) (VERSION + 1)});
+    assertRefusal(
+        runNext(
+            "job submit %s --name restored --savepoint %s"
+                .formatted(directory.resolve("Original.jar"), location)),
+        "run `weir cluster finalize`");
+  }
+
+  /** The leader's check misses a worker of the current release, which must then end itself. */
+  private void finalizeWithPausedWorker() throws IOException {
+    JsonNode paused = cluster.findNode("worker-2");
+    cluster.sendSignal("STOP", paused);
+    killNode(cluster.findNode("worker-1"));
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "the upgrade is not finalized",
+        () -> runNext("cluster finalize").exitCode() == 0);
+    cluster.sendSignal("CONT", paused);
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "worker-2 runs",
+        () -> !cluster.findNode("worker-2").path("alive").asBoolean());
+    assertThat(directory.resolve("cluster/logs/worker-2.log")).content().contains(REFUSAL);
+  }
+
   private void checkRefusalOfCurrentRelease() throws IOException {
-    String refusal = "the cluster has been finalized at formatVersion=" + (VERSION + 1);
-    assertRefusal(cluster.runWeir("node restart"), refusal);
-    for (JsonNode node : List.of(cluster.findLeader(), cluster.findNode("worker-1"))) {
-      killNode(node);
-      String command = "node start --id " + node.path("id").asText();
-      assertRefusal(cluster.runWeir(command), refusal, "release=" + CURRENT);
-      runNext(command).requireSuccess();
+    assertRefusal(cluster.runWeir("node restart"), REFUSAL);
+    JsonNode leader = cluster.findLeader();
+    killNode(leader);
+    for (String id : List.of(leader.path("id").asText(), "worker-1")) {
+      assertRefusal(cluster.runWeir("node start --id " + id), REFUSAL, "release=" + CURRENT);
     }
   }
 

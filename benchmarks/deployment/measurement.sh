@@ -42,12 +42,14 @@ sample_threads() {
       print $1, fields[12] + fields[13], name }'
 }
 
-# Prints the CPU ticks of the measured interval by thread name. It omits the threads that end earlier.
+# Prints the CPU ticks of the measured interval by thread name. Pool threads end when idle, so it samples every 5 s.
 measure_threads() {
   sleep_until_offset "${option[warmup]}"
   sample_threads >"$directory/threads"
-  sleep_until_offset "${option[duration]}"
-  sample_threads | awk 'FILENAME == ARGV[1] { start[$1] = $2; next } { ticks[$3] += $2 - start[$1] }
+  while ((EPOCHSECONDS < load_start_time + option[duration])); do
+    sleep 5
+    sample_threads
+  done | awk 'FILENAME == ARGV[1] { last[$1] = $2; next } { ticks[$3] += $2 - last[$1]; last[$1] = $2 }
     END { for (name in ticks) print ticks[name], name }' "$directory/threads" -
 }
 

@@ -67,7 +67,7 @@ final class NetworkNamespaces implements Closeable {
   }
 
   String getHost(String id) {
-    return "10.77.0." + (ids.indexOf(id) + 1);
+    return "192.0.2." + (ids.indexOf(id) + 1);
   }
 
   /** Returns the words that run a command in the namespace of {@code id}. */

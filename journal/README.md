@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Overload: hot partitions, a throttle for the main region, and one placement controller](overload.md)
 - [Operations on a job that makes no progress](job-operations.md)
 - [Kubernetes, drains and autoscaling](kubernetes.md)
+- [Counters, a job's own metrics, and the history of output age](metrics.md)
 - [Cluster identity](cluster-identity.md)
 - [Pinning a savepoint of the full history](pinned-savepoints.md)
 

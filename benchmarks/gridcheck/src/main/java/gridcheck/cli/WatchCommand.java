@@ -34,26 +34,33 @@ final class WatchCommand implements Callable<Integer> {
   @Option(names = "--port", description = "The dashboard's loopback port. Default: a free one.")
   private int port;
 
-  private final DispatchState state = new DispatchState();
   private final Recorder delays = new Recorder(2);
   private volatile String lastAlert = "";
 
   @Override
   public Integer call() throws InterruptedException, IOException {
-    try (Cluster cluster = clusterOptions.connectCluster();
-        TopicReader alerts =
+    try (Cluster cluster = clusterOptions.connectCluster()) {
+      watchTopics(cluster, new DispatchState(cluster.getPartitionCount(Topic.WINDOWS)));
+    }
+    return 0;
+  }
+
+  private void watchTopics(Cluster cluster, DispatchState state)
+      throws InterruptedException, IOException {
+    try (TopicReader alerts =
             TopicReader.followTopic(
                 cluster,
                 Topic.ALERTS,
                 1,
-                (_, records) -> records.forEach(record -> recordAlert(record.value())));
+                (_, records) -> records.forEach(record -> recordAlert(state, record.value())));
         TopicReader windows =
             TopicReader.followTopic(
                 cluster,
                 Topic.WINDOWS,
                 1,
-                (_, records) ->
-                    records.forEach(record -> state.addWindow(parseJson(record.value()))));
+                (partition, records) ->
+                    records.forEach(
+                        record -> state.addWindow(partition, parseJson(record.value()))));
         var dashboard = new DashboardServer(port, state)) {
       System.out.println("Dispatch dashboard: " + dashboard.getUrl());
       System.out.printf(
@@ -78,10 +85,9 @@ final class WatchCommand implements Callable<Integer> {
             lastAlert);
       }
     }
-    return 0;
   }
 
-  private void recordAlert(byte[] value) {
+  private void recordAlert(DispatchState state, byte[] value) {
     JsonNode alert = parseJson(value);
     delays.recordValue(Math.max(0, System.currentTimeMillis() - alert.path("ts").asLong()));
     state.addAlert(alert);

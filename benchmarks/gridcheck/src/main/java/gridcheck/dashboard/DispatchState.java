@@ -2,10 +2,13 @@ package gridcheck.dashboard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /** What the dispatch dashboard shows, from the job's output topics. Thread-safe. */
 public final class DispatchState {
@@ -31,7 +34,7 @@ public final class DispatchState {
    * @param alerts newest first
    * @param newestReadingMillis the latest time of an alert's reading, which is at most that of the
    *     alert's arrival
-   * @param windowStart that of the newest window with a score, or -1
+   * @param windowStart that of the newest complete window with a score, or -1
    * @param feeders by descending mean score in that window
    */
   public record Snapshot(
@@ -43,10 +46,20 @@ public final class DispatchState {
       List<Feeder> feeders) {}
 
   private final ArrayDeque<JsonNode> alerts = new ArrayDeque<>();
-  private final Map<String, Feeder> feeders = new HashMap<>();
+
+  /** The feeders of the newest complete window and of the later ones, by the window's start. */
+  private final TreeMap<Long, Map<String, Feeder>> feedersByStart = new TreeMap<>();
+
+  /** The start of the newest window in each partition of the topic. */
+  private final long[] newestStarts;
+
   private long alertCount;
   private long newestReadingMillis;
-  private long windowStart = -1;
+
+  public DispatchState(int windowPartitionCount) {
+    newestStarts = new long[windowPartitionCount];
+    Arrays.fill(newestStarts, Long.MIN_VALUE);
+  }
 
   public synchronized void addAlert(JsonNode alert) {
     alertCount++;
@@ -59,29 +72,40 @@ public final class DispatchState {
     }
   }
 
-  public synchronized void addWindow(JsonNode window) {
+  public synchronized void addWindow(int partition, JsonNode window) {
     long start = window.path("start").asLong();
-    if (!window.path("score").isNumber() || start < windowStart) {
+    newestStarts[partition] = Math.max(newestStarts[partition], start);
+    if (!window.path("score").isNumber()) {
       return;
-    }
-    if (start > windowStart) {
-      windowStart = start;
-      feeders.clear();
     }
     long score = window.path("score").asLong();
     var feeder =
         new Feeder(window.path("feeder").asText(), 1, score, window.path("meter").asText(), score);
-    feeders.merge(feeder.feeder(), feeder, Feeder::mergeWith);
+    feedersByStart
+        .computeIfAbsent(start, _ -> new HashMap<>())
+        .merge(feeder.feeder(), feeder, Feeder::mergeWith);
+    feedersByStart.headMap(findCompleteWindow().getKey()).clear();
+  }
+
+  /**
+   * The topic marks no window's end, and its partitions are published independently. So a window
+   * counts as complete once each partition has a later one.
+   */
+  private Map.Entry<Long, Map<String, Feeder>> findCompleteWindow() {
+    return Objects.requireNonNullElse(
+        feedersByStart.lowerEntry(Arrays.stream(newestStarts).min().orElseThrow()),
+        Map.entry(-1L, Map.of()));
   }
 
   public synchronized Snapshot createSnapshot() {
+    Map.Entry<Long, Map<String, Feeder>> window = findCompleteWindow();
     return new Snapshot(
         System.currentTimeMillis(),
         alertCount,
         List.copyOf(alerts),
         newestReadingMillis,
-        windowStart,
-        feeders.values().stream()
+        window.getKey(),
+        window.getValue().values().stream()
             .sorted(
                 Comparator.comparingDouble(
                     feeder -> -feeder.scoreSum() / (double) feeder.meterCount()))

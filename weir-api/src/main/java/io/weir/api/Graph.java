@@ -3,6 +3,7 @@ package io.weir.api;
 import io.weir.api.connector.Source;
 import io.weir.api.graph.Input;
 import io.weir.api.graph.LogicalGraph;
+import io.weir.api.graph.MetricValue;
 import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.api.graph.RegionDeclaration;
@@ -28,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class Graph {
   private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final Pattern REGION_PATTERN = Pattern.compile("[a-z][a-z0-9_-]{0,31}");
+  private static final Pattern METRIC_PATTERN = Pattern.compile("[a-z][a-z0-9_]{0,63}");
+  private static final int MAX_METRIC_COUNT = 100;
 
+  private final Map<String, Supplier<MetricValue>> metricsByName = new TreeMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private final Set<String> ids = new HashSet<>();
   private final Map<String, Integer> parallelismById = new TreeMap<>();
@@ -89,6 +93,25 @@ public final class Graph {
     stateSettingsById.computeIfAbsent(id, _ -> new TreeMap<>()).put(name, value);
   }
 
+  /**
+   * Declares a counter for the job's functions, which the cluster sums over all tasks. It is not
+   * state: it counts a record again after a rollback.
+   *
+   * @param name up to 64 lowercase letters, digits and underscores; unique among the job's metrics
+   */
+  public Counter createCounter(String name) {
+    var counter = new Counter(name);
+    addMetric(name, counter::readValue);
+    return counter;
+  }
+
+  /** Like {@link #createCounter}, for a histogram with up to 32 increasing {@code upperBounds}. */
+  public Histogram createHistogram(String name, double... upperBounds) {
+    var histogram = new Histogram(name, upperBounds);
+    addMetric(name, histogram::readValue);
+    return histogram;
+  }
+
   /** Sets the shortest time between checkpoints. A longer one costs less and delays output. */
   public void setCheckpointInterval(Duration interval) {
     checkpointInterval = checkInterval(interval);
@@ -139,7 +162,22 @@ public final class Graph {
         Map.copyOf(parallelismById),
         Map.copyOf(stateSettingsById),
         checkpointInterval,
-        listRegions());
+        listRegions(),
+        List.copyOf(metricsByName.values()));
+  }
+
+  private void addMetric(String name, Supplier<MetricValue> reader) {
+    if (!METRIC_PATTERN.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "metric name=\"" + name + "\" does not match " + METRIC_PATTERN);
+    }
+    if (metricsByName.size() == MAX_METRIC_COUNT) {
+      throw new IllegalArgumentException(
+          "metric name=" + name + " exceeds the limit of " + MAX_METRIC_COUNT + " metrics");
+    }
+    if (metricsByName.putIfAbsent(name, reader) != null) {
+      throw new IllegalArgumentException("metric name=" + name + " is used twice");
+    }
   }
 
   private Node adaptSource(Node node) {

@@ -219,9 +219,15 @@ public final class ApiClient {
 
   /** Returns the leader's response as it is, without waiting for an election. */
   Response forwardRequest(String url, String path, byte @Nullable [] body) throws IOException {
-    return body == null
-        ? sendRequest(url, path, null, QUERY_TIMEOUT_MILLIS)
-        : sendChange(url, path, body);
+    if (body != null) {
+      return sendChange(url, path, body);
+    }
+    try {
+      return sendRequest(url, path, null, QUERY_TIMEOUT_MILLIS);
+    } catch (IOException _) {
+      // The leader has ended or fallen silent since its probe.
+      throw HttpException.createNoLeader();
+    }
   }
 
   private JsonNode callLeader(String path, byte @Nullable [] body, boolean idempotent)

@@ -59,10 +59,15 @@ final class ApiRoutes {
   private final ClusterControl control;
   private final ObjectStore store;
   private final SavepointScheduler savepoints;
-  private final ClusterMonitor monitor = new ClusterMonitor(System::currentTimeMillis);
+  private final ClusterMonitor monitor;
 
-  ApiRoutes(ClusterControl control, ObjectStore store, SavepointScheduler savepoints) {
+  ApiRoutes(
+      ClusterControl control,
+      ObjectStore store,
+      SavepointScheduler savepoints,
+      ClusterMonitor monitor) {
     this.savepoints = savepoints;
+    this.monitor = monitor;
     this.control = control;
     this.store = store;
   }
@@ -72,8 +77,7 @@ final class ApiRoutes {
     try {
       monitor.addViews(control.listJobs());
     } catch (HttpException _) {
-      // This replica does not lead.
-      monitor.addViews(List.of());
+      // This replica does not lead. It keeps its totals, which must not fall if it leads again.
     } catch (RuntimeException exception) {
       // The executor would not repeat a call that throws.
       LOGGER.warn("cannot sample the jobs", exception);
@@ -118,6 +122,7 @@ final class ApiRoutes {
         + (path.group(3) == null ? "" : "/INDEX")) {
       case "GET" -> monitor.createSnapshot(view).status();
       case "GET/checkpoints" -> monitor.createSnapshot(view).checkpoints();
+      case "GET/staleness" -> monitor.listStaleness(view);
       case "GET/tasks/INDEX" -> listTasks(view, Integer.parseInt(path.group(3)));
       case "POST/update" -> {
         JobRequest request = parseRequest(body, JobRequest.class);

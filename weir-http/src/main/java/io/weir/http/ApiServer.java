@@ -9,6 +9,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
 import io.weir.api.store.ObjectStore;
+import io.weir.http.status.ClusterMonitor;
 import io.weir.network.ClusterSecret;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -54,7 +55,13 @@ public final class ApiServer implements AutoCloseable {
   /** {@code peers} addresses all coordinators, which may include this one. */
   public ApiServer(
       ClusterControl control, ObjectStore store, ClusterSecret secret, ApiClient peers) {
-    this(control, store, secret, peers, System::nanoTime);
+    this(
+        control,
+        store,
+        secret,
+        peers,
+        System::nanoTime,
+        new ClusterMonitor(System::currentTimeMillis));
   }
 
   ApiServer(
@@ -62,13 +69,14 @@ public final class ApiServer implements AutoCloseable {
       ObjectStore store,
       ClusterSecret secret,
       ApiClient peers,
-      LongSupplier nanoClock) {
+      LongSupplier nanoClock,
+      ClusterMonitor monitor) {
     this.control = control;
     this.secret = secret;
     this.peers = peers;
     savepoints =
         new SavepointScheduler(control, System::currentTimeMillis, Thread::startVirtualThread);
-    routes = new ApiRoutes(control, store, savepoints);
+    routes = new ApiRoutes(control, store, savepoints, monitor);
     pauses = new PauseDetector(nanoClock);
     var _ =
         sampler.scheduleWithFixedDelay(

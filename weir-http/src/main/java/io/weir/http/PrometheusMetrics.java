@@ -14,6 +14,7 @@ import io.weir.http.status.JobStatus;
 import io.weir.http.status.WorkerDemand;
 import io.weir.http.status.WorkerStatus;
 import io.weir.http.status.ZoneStatus;
+import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.RegionRole;
 import java.io.ByteArrayOutputStream;
@@ -46,11 +47,17 @@ final class PrometheusMetrics {
   }
 
   private final List<MetricSnapshot> snapshots = new ArrayList<>();
+  private final CounterMetrics counters = new CounterMetrics();
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
 
   /** Adds the JVM's and the process's metrics, under their usual names. */
   void addProcess() {
     ProcessMetrics.REGISTRY.scrape().forEach(snapshots::add);
+    addSample(
+        "node_release",
+        "1, with the release as a label.",
+        Labels.of("release", Release.CURRENT.name()),
+        1);
   }
 
   void addWorkerDemand(List<WorkerStatus> workers, List<JobSnapshot> jobs) {
@@ -132,6 +139,7 @@ final class PrometheusMetrics {
           1);
       addSample("job_attempt", "Rises at every rollback and change.", labels, status.attempt());
       addStall(labels, status.stallCause());
+      counters.addJob(labels, job);
       if (status.state() != JobStatus.State.STOPPED) {
         addProgress(labels, status);
         status.vertices().forEach(vertex -> addVertex(labels.add("vertex", vertex.id()), vertex));
@@ -155,6 +163,7 @@ final class PrometheusMetrics {
   Response createResponse() throws IOException {
     var output = new ByteArrayOutputStream();
     var all = new ArrayList<>(snapshots);
+    all.addAll(counters.listSnapshots());
     gauges.values().forEach(gauge -> all.add(gauge.build()));
     PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(all));
     return new Response(
@@ -256,6 +265,11 @@ final class PrometheusMetrics {
         labels,
         edge.usedCreditBytes());
     addSample("edge_credit_bytes", "The credit limit of all channels.", labels, edge.creditBytes());
+    addSample(
+        "edge_max_credit_ratio",
+        "The share of its credit that the fullest channel uses.",
+        labels,
+        edge.fullestChannel() == null ? null : edge.fullestChannel().creditRatio());
   }
 
   private void addCheckpoint(Labels labels, JobSnapshot.Checkpoint checkpoint) {

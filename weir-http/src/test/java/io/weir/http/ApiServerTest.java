@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.http.status.ClusterMonitor;
 import io.weir.network.ClusterSecret;
 import io.weir.network.tls.ClusterKeyStore;
 import io.weir.protocol.format.Release;
@@ -69,7 +70,8 @@ class ApiServerTest {
               ObjectStores.openStore(directory.toString()),
               secret,
               new ApiClient(urls, secret),
-              clockNanos::get));
+              clockNanos::get,
+              new ClusterMonitor(System::currentTimeMillis)));
       urls.add(
           "http://127.0.0.1:"
               + servers

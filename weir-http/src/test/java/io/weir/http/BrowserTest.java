@@ -6,8 +6,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.http.SampleJob.Load;
+import io.weir.http.status.ClusterMonitor;
 import io.weir.network.ClusterSecret;
 import io.weir.protocol.format.Release;
+import io.weir.protocol.job.AttemptReport.CheckpointReport;
+import io.weir.protocol.job.AttemptReport.PartitionReport;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.ObjectStores;
@@ -15,13 +18,18 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,12 +47,30 @@ import org.openqa.selenium.chrome.ChromeOptions;
 /** Drives the UI of a job with 3,000 tasks in headless Chromium. */
 @Tag("process")
 class BrowserTest {
+  private static final Path DEMO_DASHBOARD =
+      Path.of("../benchmarks/gridcheck/src/main/resources/gridcheck/dashboard/index.html")
+          .toAbsolutePath();
+  private static final String LIST_WRAPPED_CELLS =
+      """
+                  return [...document.querySelectorAll("td")].filter((cell) => {
+                    const range = document.createRange();
+                    range.selectNodeContents(cell.lastChild);
+                    return range.getClientRects().length > 1;
+                  }).map((cell) => cell.textContent).join()
+                      + (document.documentElement.scrollWidth > innerWidth ? "overflow" : "")
+                  """;
+
   private static ChromeDriver browser;
 
   private final ClusterSecret secret = new ClusterSecret(ClusterSecret.generateText());
   private final String token = secret.createProof(ApiServer.TOKEN_PURPOSE);
   private final SampleJob job = new SampleJob(1000);
   private final FakeControl control = new FakeControl(job);
+  private final List<String> peerUrls = new CopyOnWriteArrayList<>();
+  private final AtomicLong clockOffsetMillis = new AtomicLong();
+  private final ClusterMonitor monitor =
+      new ClusterMonitor(() -> System.currentTimeMillis() + clockOffsetMillis.get());
+  @TempDir Path directory;
   private ApiServer server;
   private String url;
 
@@ -84,13 +110,8 @@ class BrowserTest {
   }
 
   @BeforeEach
-  void startServer(@TempDir Path directory) throws IOException {
-    server =
-        new ApiServer(
-            control,
-            ObjectStores.openStore(directory.toString()),
-            secret,
-            new ApiClient(List.of(), secret));
+  void startServer() throws IOException {
+    server = createServer();
     url =
         "http://127.0.0.1:"
             + server.startServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
@@ -99,6 +120,7 @@ class BrowserTest {
   @AfterEach
   void stopServer() {
     browser.get("about:blank");
+    browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
     server.close();
   }
 
@@ -122,7 +144,8 @@ class BrowserTest {
     job.loads.put(List.of(1, 5), new Load(0.1, 0.9, 777));
     job.loads.put(List.of(2, 777), new Load(1, 0, -1));
     openJob();
-    waitForText(".edge.backpressured", "100.0k/s · credit 25%shm");
+    waitForText(".edge.backpressured", "100.0k/s · fullest 100%shm");
+    waitForText(".edge.backpressured title", "from task 5 to task 777");
     waitForText(".vertex.saturated", "score");
     waitForText("#panel", "6 ms");
     browser.findElement(By.cssSelector("#findings a")).click();
@@ -203,7 +226,7 @@ class BrowserTest {
             new ReplicaStatus("c2", "", Release.UNKNOWN, false, false, false));
 
     waitForText("#page", "spareunavailable");
-    waitForText("#page", "c1leaderc2unavailable");
+    waitForText("#page", "c1leader–c2unavailable");
   }
 
   @Test
@@ -263,16 +286,161 @@ class BrowserTest {
   @Test
   void marksThePageBeforeTheRequestToASilentCoordinatorFails() throws IOException {
     openJob();
-    var resumption = new CompletableFuture<Void>();
+    int port = URI.create(url).getPort();
     browser.executeScript("AbortSignal.timeout = () => new AbortController().signal");
-    control.queryListener = resumption::join;
-    try {
+    // The page must not see the connections that are refused before the silent socket is bound.
+    browser.executeScript(
+        """
+        const fetchNow = fetch;
+        const bound = new Promise((resolve) => (window.releaseRequests = resolve));
+        window.fetch = (...request) => bound.then(() => fetchNow(...request));
+        """);
+    server.close();
+    try (var _ = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {
+      browser.executeScript("releaseRequests()");
       waitForText("#notice", "Open another coordinator");
       waitForText("#page.stale", "sample");
-    } finally {
-      resumption.complete(null);
     }
+    server = createServer();
+    server.startServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), null);
     waitForText("#page:not(.stale)", "sample");
+  }
+
+  @Test
+  void showsOneSteadyMessageWhileTwoCoordinatorsArePaused() throws Exception {
+    openJob();
+    browser.executeScript(
+        """
+        window.notices = [];
+        const notice = document.getElementById("notice");
+        new MutationObserver(() => notice.textContent && notices.push(notice.textContent))
+            .observe(notice, { childList: true });
+        """);
+    try (var first = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var second = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      peerUrls.add("http://127.0.0.1:" + first.getLocalPort());
+      peerUrls.add("http://127.0.0.1:" + second.getLocalPort());
+      // As a leader does while it asks the others for their terms.
+      control.leadershipListener = () -> LockSupport.parkNanos(500_000_000);
+      control.leader = false;
+      Polling.waitUntil(
+          Duration.ofSeconds(60),
+          "the page reports no failures",
+          () -> (Long) browser.executeScript("return notices.length") >= 4);
+    }
+    assertThat((List<?>) browser.executeScript("return [...new Set(notices)]"))
+        .singleElement()
+        .asString()
+        .contains("A majority of the coordinators must be running");
+  }
+
+  @Test
+  void showsAnOutageThatEndedMinutesAgo() throws IOException {
+    recordOutage();
+    openJob();
+    waitForText("#staleness h2", "Output age peaked at 55.");
+    assertThat(browser.findElements(By.cssSelector("#staleness rect.saturated")))
+        .hasSizeBetween(11, 12);
+    waitForText("#figures", "Last commit age250 ms");
+  }
+
+  @Test
+  void showsAnOutageDuringWhichNoCoordinatorLed() throws IOException {
+    long startMillis = System.currentTimeMillis() - 60_000;
+    job.earlierCheckpoints.add(new CheckpointReport(0, startMillis, 0, 0, 40_000_000, 0, 0));
+    openJob();
+    waitForText("#staleness h2", "Output age peaked at 40.0 s");
+    waitForText("#staleness rect.silent", "not observed");
+  }
+
+  @Test
+  void showsNodesAndZonesThatAreDownOnTheFirstPage() throws IOException {
+    browser.get(url + "/#token=" + token);
+    waitForText("#page", "sample");
+    assertThat(browser.findElements(By.cssSelector("#findings a"))).isEmpty();
+
+    loseZone();
+
+    waitForText("#findings", "Zones1 of 2 down: south");
+    waitForText("#findings", "Coordinators1 of 2 down: c2");
+    waitForText("#findings", "Workers10 of 1010 down: lost-0, lost-1");
+    waitForText("#findings", "lost-7 and 2 more");
+    browser.findElement(By.cssSelector("#findings a")).click();
+    waitForText("#page", "lost-9unavailable");
+  }
+
+  @Test
+  void showsEachPartitionsLag() throws IOException {
+    job.partitions.put(900, new PartitionReport(900, 1, 200_000, 0, 0, Long.MAX_VALUE, 45_000L));
+    job.partitions.put(901, new PartitionReport(901, 2, 99_000, 0, 0, Long.MAX_VALUE, 0L));
+    openJob();
+    browser.get(url + "/#/jobs/sample/tasks/0");
+    waitForText("#panel table:last-child tbody tr", "90045.0k");
+    waitForText("#panel table:last-child tbody", "90102");
+  }
+
+  @Test
+  void leadsFromAStallToItsCause() throws IOException {
+    job.taskStallCauses.put(List.of(2, 777), "a refusal of " + SampleJob.PASSWORD);
+    job.errors.add(
+        new RegionRecord.Failure(1, 0, new JobError("an earlier error", "", "", "", true)));
+    job.attempt = 2;
+    openJob();
+    followStall("task 777 of operator score retries", "#panel", "777 on worker-777: a refusal of");
+    assertThat(browser.getPageSource()).doesNotContain(SampleJob.PASSWORD);
+
+    job.taskStallCauses.clear();
+    followStall("attempt 1 failed: an earlier error", ".tabs [aria-current=true]", "Exceptions");
+    followStall("ordered output waits in operator parse for a record", "#panel h2", "parse");
+    followStall("no checkpoint has committed", ".tabs [aria-current=true]", "Checkpoints");
+
+    job.silent = true;
+    waitForText(".vertex", "no report");
+    followStall("no worker is available", "#page h1", "Coordinators");
+  }
+
+  @Test
+  void keepsChartsReadableOnAPhone() throws IOException {
+    recordOutage();
+    loseZone();
+    emulatePhone();
+    openJob();
+    waitForText("#panel .chart", "attempt 1");
+    assertThat(
+            browser.executeScript(
+                """
+                  const texts = [...document.querySelectorAll("svg text")];
+                  const isClipped = (text) => {
+                    const [box, chart] = [text, text.closest(".card")].map((each) => each.getBoundingClientRect());
+                    return text.closest(".chart") && (box.left < chart.left || box.right > chart.right);
+                  };
+                  const bars = [...document.querySelectorAll(".chart rect")];
+                  return texts.filter((text) => text.getScreenCTM().a < 1 || isClipped(text))
+                      .map((text) => text.textContent).join()
+                      + (bars.some((bar) => bar.getBoundingClientRect().width < 1.9) ? "thin bars" : "")
+                      + (document.documentElement.scrollWidth > innerWidth ? "overflow" : "")
+                  """))
+        .isEqualTo("");
+  }
+
+  @Test
+  void fitsTheDemosDashboardOnAPhone() throws IOException {
+    emulatePhone();
+    browser.get(DEMO_DASHBOARD.toUri().toString());
+    browser.executeScript(
+        """
+        window.fetch = async () => Response.json({
+          nowMillis: 30000, alertCount: 1, newestReadingMillis: 0, windowStart: 0,
+          alerts: [{ ts: 0, feeder: "F00284", meter: "M00019642", kind: "voltage", voltage_mv: 203600 }],
+          feeders: [{ feeder: "F01361", meterCount: 1000, scoreSum: 2e7, worstMeter: "M00003744", worstScore: 46164 }],
+        });
+        """);
+    waitForText("#feeders", "M00003744");
+    assertThat(browser.executeScript(LIST_WRAPPED_CELLS)).isEqualTo("");
+    assertThat(
+            browser.executeScript(
+                "return [...document.querySelectorAll('section')].some((each) => each.scrollWidth > each.clientWidth)"))
+        .isEqualTo(false);
   }
 
   @Test
@@ -283,20 +451,55 @@ class BrowserTest {
       openJob();
       browser.get(url + "/#/jobs/sample/tasks/0");
       waitForText("#panel", "Since last record");
-      assertThat(
-              browser.executeScript(
-                  """
-                  return [...document.querySelectorAll("td")].filter((cell) => {
-                    const range = document.createRange();
-                    range.selectNodeContents(cell.lastChild);
-                    return range.getClientRects().length > 1;
-                  }).map((cell) => cell.textContent).join()
-                      + (document.documentElement.scrollWidth > innerWidth ? "overflow" : "")
-                  """))
-          .isEqualTo("");
+      assertThat(browser.executeScript(LIST_WRAPPED_CELLS)).isEqualTo("");
     } finally {
       browser.manage().window().setSize(size);
     }
+  }
+
+  private ApiServer createServer() throws IOException {
+    return new ApiServer(
+        control,
+        ObjectStores.openStore(directory.toString()),
+        secret,
+        new ApiClient(peerUrls, secret),
+        System::nanoTime,
+        monitor);
+  }
+
+  /** Adds 5 minutes of history, in which a sink was down for 55 s while checkpoints continued. */
+  private void recordOutage() {
+    synchronized (monitor) {
+      for (int second = -300; second <= 0; second++) {
+        clockOffsetMillis.set(1000L * second);
+        job.stallCause = second >= -200 && second <= -145 ? "a sink retries" : null;
+        monitor.addViews(control.listJobs());
+      }
+    }
+  }
+
+  private static void emulatePhone() {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 400, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  private void loseZone() {
+    control.knownWorkers =
+        IntStream.range(0, 10)
+            .mapToObj(index -> new NodeAddress("lost-" + index, 1, "host", "south", Map.of()))
+            .toList();
+    control.replicas =
+        List.of(
+            new ReplicaStatus("c1", "north", Release.CURRENT, true, true, true),
+            new ReplicaStatus("c2", "south", Release.CURRENT, false, false, false));
+  }
+
+  private void followStall(String cause, String selector, String expected) throws IOException {
+    job.stallCause = cause;
+    waitForText("#findings .stalled", cause);
+    browser.findElement(By.cssSelector("#findings .stalled")).click();
+    waitForText(selector, expected);
   }
 
   private void openJob() throws IOException {
@@ -321,7 +524,7 @@ class BrowserTest {
   private static Optional<File> findExecutable(String name) {
     return Pattern.compile(File.pathSeparator)
         .splitAsStream(System.getenv("PATH"))
-        .map(directory -> new File(directory, name))
+        .map(entry -> new File(entry, name))
         .filter(File::canExecute)
         .findFirst();
   }

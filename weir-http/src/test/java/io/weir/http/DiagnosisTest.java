@@ -70,11 +70,12 @@ class DiagnosisTest {
 
   @Test
   void namesAnUndecidedJump() {
-    job.partitions.put(2, new PartitionReport(2, 7, 100_000, 0, 0, 3_600_000));
+    job.partitions.put(2, new PartitionReport(2, 7, 100_000, 0, 0, 3_600_000, null));
     assertThat(sampleStatus(1).watermarkHolder().description())
         .contains("partition 2 of input", "jump to time=1970-01-01T01:00:00Z is undecided");
     for (int index = 0; index < 4; index++) {
-      job.partitions.put(index, new PartitionReport(index, 1, Long.MIN_VALUE, 0, 0, 1000 + index));
+      job.partitions.put(
+          index, new PartitionReport(index, 1, Long.MIN_VALUE, 0, 0, 1000 + index, null));
     }
     assertThat(sampleStatus(2).watermarkHolder().description())
         .contains("partition 0 of input", "jump to time=1970-01-01T00:00:01Z is undecided");
@@ -115,7 +116,8 @@ class DiagnosisTest {
         () -> {
           throw new IllegalStateException("this replica no longer leads");
         };
-    assertThatCode(new ApiRoutes(control, null, null)::sampleJobs).doesNotThrowAnyException();
+    var routes = new ApiRoutes(control, null, null, new ClusterMonitor(() -> 0));
+    assertThatCode(routes::sampleJobs).doesNotThrowAnyException();
   }
 
   @Test

@@ -44,6 +44,9 @@ final class FakeControl implements ClusterControl {
   /** Runs during each query of a job. */
   volatile Runnable queryListener = () -> {};
 
+  /** Runs during each check of the leadership. */
+  volatile Runnable leadershipListener = () -> {};
+
   private final SampleJob job;
   private final AtomicLong elapsedSeconds = new AtomicLong();
 
@@ -58,6 +61,7 @@ final class FakeControl implements ClusterControl {
 
   @Override
   public boolean isLeader() {
+    leadershipListener.run();
     return leader;
   }
 

@@ -1,5 +1,6 @@
 package io.weir.http;
 
+import io.weir.api.graph.MetricValue;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.AttemptReport;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Creates views of a job {@code input -> parse -> score} in which task i of each vertex runs on
@@ -37,11 +39,19 @@ final class SampleJob {
   /** By vertex index and task index. */
   final Map<List<Integer>, Load> loads = new ConcurrentHashMap<>();
 
+  /** By vertex index and task index. */
+  final Map<List<Integer>, String> taskStallCauses = new ConcurrentHashMap<>();
+
   final Map<Integer, PartitionReport> partitions = new ConcurrentHashMap<>();
   final List<RegionRecord.Failure> errors = new CopyOnWriteArrayList<>();
   final Map<String, String> parameters = new ConcurrentHashMap<>(Map.of("db.password", PASSWORD));
+  final List<CheckpointReport> earlierCheckpoints = new CopyOnWriteArrayList<>();
   volatile int attempt = 1;
   volatile int missingCores;
+
+  /** That of the job's histogram. */
+  volatile double bound = 1;
+
   volatile boolean running = true;
   volatile String stallCause;
   volatile RegionRecord.State state = RegionRecord.State.RUNNING;
@@ -96,8 +106,12 @@ final class SampleJob {
                                 vertexIndex -> createReport(vertexIndex, index, elapsedSeconds))
                             .toList(),
                         index == 0
-                            ? List.of(
-                                new CheckpointReport(checkpointId, 0, 1000, 2000, 3000, 4096, 0))
+                            ? Stream.concat(
+                                    earlierCheckpoints.stream(),
+                                    Stream.of(
+                                        new CheckpointReport(
+                                            checkpointId, 0, 1000, 2000, 3000, 4096, 0)))
+                                .toList()
                             : List.of(),
                         false))
             .toList();
@@ -136,13 +150,28 @@ final class SampleJob {
                     recordCount * 10,
                     25,
                     100,
-                    load.blockingTaskIndex())),
+                    load.blockingTaskIndex(),
+                    Math.max(0, load.blockingTaskIndex()),
+                    load.blockingTaskIndex() < 0 ? 0.25 : 1)),
         vertexIndex == 0
             ? List.of(
                 partitions.getOrDefault(
                     taskIndex, new PartitionReport(taskIndex, recordCount, 100_000, 0)))
             : List.of(),
-        null);
+        taskStallCauses.get(List.of(vertexIndex, taskIndex)),
+        null,
+        null,
+        SOURCE_LAG,
+        vertexIndex == 0 ? Map.of("LATE", elapsedSeconds) : Map.of(),
+        vertexIndex == 1
+            ? List.of(
+                new MetricValue("parsed", List.of(), List.of(recordCount), 0),
+                new MetricValue(
+                    "size",
+                    List.of(bound),
+                    List.of(elapsedSeconds, 0L),
+                    0.5 * (double) elapsedSeconds))
+            : List.of());
   }
 
   private JobPlan.Vertex createVertex(String id, JobPlan.VertexKind kind) {

@@ -134,6 +134,11 @@ public interface SourceReader<T> extends AutoCloseable {
     return 0;
   }
 
+  /** Returns {@link #getLag} by partition, for display. A partition without an entry is unknown. */
+  default Map<Integer, Long> getPartitionLags() {
+    return Map.of();
+  }
+
   /**
    * Returns {@link #getLag} without the records that {@link SourceOutput#shouldDeferRecord} has
    * left unread. Only this part lengthens the checkpoint interval.

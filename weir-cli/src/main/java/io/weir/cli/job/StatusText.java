@@ -227,7 +227,7 @@ final class StatusText {
 
   private static String formatEdges(JobStatus status) {
     return formatTable(
-        List.of("EDGE", "TRANSPORTS", "RECORDS/S", "BYTES/S", "CREDIT USED"),
+        List.of("EDGE", "TRANSPORTS", "RECORDS/S", "BYTES/S", "FULLEST CHANNEL"),
         status.edges().stream()
             .map(
                 edge ->
@@ -238,7 +238,9 @@ final class StatusText {
                         Units.formatCount(edge.recordsPerSecond()),
                         formatBytes(edge.bytesPerSecond()),
                         formatRatio(
-                                (double) edge.usedCreditBytes() / Math.max(1, edge.creditBytes()))
+                                edge.fullestChannel() == null
+                                    ? 0
+                                    : edge.fullestChannel().creditRatio())
                             + (edge.blocked() ? " blocked" : ""))));
   }
 

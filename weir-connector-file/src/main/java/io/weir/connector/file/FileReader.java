@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +156,12 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   @Override
   public long getLag() {
     return partitions.stream().mapToLong(FilePartition::getLag).sum();
+  }
+
+  @Override
+  public Map<Integer, Long> getPartitionLags() {
+    return partitions.stream()
+        .collect(Collectors.toMap(FilePartition::getIndex, FilePartition::getLag));
   }
 
   @Override

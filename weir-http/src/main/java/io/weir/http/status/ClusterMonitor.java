@@ -31,7 +31,14 @@ public final class ClusterMonitor {
     jobs.keySet()
         .retainAll(
             regions.stream().map(view -> view.record().getRegionId()).collect(Collectors.toSet()));
-    regions.forEach(this::addView);
+    regions.forEach(view -> addView(view).sampleStaleness(view, epochMillisClock.getAsLong()));
+  }
+
+  /** Returns a series for each region of the job. */
+  public synchronized List<StalenessHistory.Series> listStaleness(JobView view) {
+    return view.listRegions().stream()
+        .map(region -> addView(region).createStalenessSeries(region, epochMillisClock.getAsLong()))
+        .toList();
   }
 
   public synchronized JobSnapshot createSnapshot(JobView view) {

@@ -6,6 +6,7 @@ import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
+import io.weir.protocol.job.SecretMask;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -15,52 +16,86 @@ final class JobMonitor {
   private static final int MAX_CHECKPOINT_COUNT = 600;
 
   private final TreeMap<Long, JobSnapshot.Checkpoint> checkpoints = new TreeMap<>();
+  private final RegionCounters counters = new RegionCounters();
+  private final StalenessHistory staleness = new StalenessHistory();
   private List<List<TaskSampler>> samplers = List.of();
   private int attempt;
 
   void addView(JobView view, long nowMillis) {
     Deployment deployment = view.record().deployment();
-    if (view.record().state() != RegionRecord.State.RUNNING) {
+    counters.addFailures(view.record().errors());
+    if (!view.record().isActive()) {
       samplers = List.of();
-      attempt = 0;
+    }
+    // Concurrent requests can add their views out of order, which must not count an attempt twice.
+    if (view.record().state() != RegionRecord.State.RUNNING || deployment.attempt() < attempt) {
       return;
     }
-    if (deployment.attempt() != attempt) {
+    if (deployment.attempt() != attempt || samplers.isEmpty()) {
       attempt = deployment.attempt();
       samplers = createSamplers(deployment.placement());
     }
     for (AttemptReport report : view.reports()) {
       if (report != null) {
+        report.tasks().forEach(task -> addTask(deployment, task, nowMillis));
         report
-            .tasks()
-            .forEach(
-                task ->
-                    samplers
-                        .get(task.vertexIndex())
-                        .get(task.taskIndex())
-                        .addReport(task, nowMillis));
-        report.checkpoints().forEach(checkpoint -> addCheckpoint(view.getRegionName(), checkpoint));
+            .checkpoints()
+            .forEach(checkpoint -> addCheckpoint(view.getRegionName(), checkpoint, nowMillis));
       }
     }
   }
 
+  /** Call it about once per second, with the view that was added last. */
+  void sampleStaleness(JobView view, long nowMillis) {
+    staleness.addStatus(
+        new JobSummary(view, listTasks(view, nowMillis), nowMillis).createStatus(), nowMillis);
+  }
+
+  StalenessHistory.Series createStalenessSeries(JobView view, long nowMillis) {
+    return staleness.createSeries(view.getRegionName(), nowMillis);
+  }
+
   /** {@code view} is the one that was added last. */
   JobSnapshot createSnapshot(JobView view, long nowMillis) {
-    List<List<TaskStatus>> tasks =
-        samplers.stream()
-            .map(
-                vertexSamplers ->
-                    vertexSamplers.stream()
-                        .map(sampler -> sampler.createStatus(nowMillis))
-                        .toList())
-            .toList();
+    List<List<TaskStatus>> tasks = listTasks(view, nowMillis);
     return new JobSnapshot(
         new JobSummary(view, tasks, nowMillis).createStatus(),
         tasks,
-        List.copyOf(checkpoints.values()));
+        List.copyOf(checkpoints.values()),
+        List.of(counters.createSnapshot(view.record().deployment().plan())));
   }
 
-  private void addCheckpoint(String regionName, AttemptReport.CheckpointReport report) {
+  private List<List<TaskStatus>> listTasks(JobView view, long nowMillis) {
+    if (view.record().state() != RegionRecord.State.RUNNING) {
+      return List.of();
+    }
+    Deployment deployment = view.record().deployment();
+    var mask = new SecretMask(deployment.job().parameters());
+    return (deployment.attempt() == attempt ? samplers : createSamplers(deployment.placement()))
+        .stream()
+            .map(
+                vertexSamplers ->
+                    vertexSamplers.stream()
+                        .map(sampler -> sampler.createStatus(mask, nowMillis))
+                        .toList())
+            .toList();
+  }
+
+  private void addTask(Deployment deployment, AttemptReport.TaskReport task, long nowMillis) {
+    AttemptReport.TaskReport previous =
+        samplers.get(task.vertexIndex()).get(task.taskIndex()).addReport(task, nowMillis);
+    if (previous != null) {
+      counters.addIncrease(
+          deployment.plan().vertices().get(task.vertexIndex()).id(), previous, task);
+    }
+  }
+
+  private void addCheckpoint(
+      String regionName, AttemptReport.CheckpointReport report, long nowMillis) {
+    JobSnapshot.Checkpoint known = checkpoints.get(report.checkpointId());
+    if (report.commitMicros() >= 0 && (known == null || known.commitMicros() == null)) {
+      staleness.addCheckpoint(report, nowMillis);
+    }
     checkpoints.put(
         report.checkpointId(),
         new JobSnapshot.Checkpoint(

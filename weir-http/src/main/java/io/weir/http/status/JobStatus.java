@@ -143,6 +143,7 @@ public record JobStatus(
    * @param watermarkLagMillis the wall clock minus the oldest watermark; null if that is unknown or
    *     the input has ended, or has no times
    * @param sourceLag null while a task has no recent report, or cannot read its input
+   * @param stalled true if one of its tasks has a stall cause
    */
   public record Vertex(
       String id,
@@ -157,12 +158,14 @@ public record JobStatus(
       @Nullable Long watermarkLagMillis,
       @Nullable Long sourceLag,
       long stateBytes,
-      long bufferedBytes) {}
+      long bufferedBytes,
+      boolean stalled) {}
 
   /**
    * The totals of an edge's channels.
    *
    * @param blocked true if a task often waits for credit on it
+   * @param fullestChannel null without a recent report
    */
   public record Edge(
       String name,
@@ -174,7 +177,11 @@ public record JobStatus(
       double bytesPerSecond,
       long usedCreditBytes,
       long creditBytes,
-      boolean blocked) {}
+      boolean blocked,
+      @Nullable Channel fullestChannel) {}
+
+  /** The channel between two tasks, and the share of its credit that is in use. */
+  public record Channel(int sourceTask, int targetTask, double creditRatio) {}
 
   /**
    * The task that limits the job's throughput.

@@ -8,6 +8,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SecretMask;
 import io.weir.protocol.net.NodeAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -135,7 +136,8 @@ final class JobSummary {
             ? members.stream().mapToLong(TaskStatus::sourceLag).sum()
             : null,
         members.stream().mapToLong(TaskStatus::stateBytes).sum(),
-        members.stream().mapToLong(TaskStatus::bufferedBytes).sum());
+        members.stream().mapToLong(TaskStatus::bufferedBytes).sum(),
+        members.stream().anyMatch(task -> task.reporting() && task.stallCause() != null));
   }
 
   private JobStatus.Edge summarizeEdge(int edgeIndex) {
@@ -167,8 +169,14 @@ final class JobSummary {
         getTasks(edge.sourceVertex()).stream()
             .filter(task -> task.backpressuredRatio() >= BottleneckSearch.MIN_BACKPRESSURED_RATIO)
             .flatMap(task -> task.outputs().stream())
-            .anyMatch(
-                output -> output.edgeIndex() == edgeIndex && output.blockingTaskIndex() >= 0));
+            .anyMatch(output -> output.edgeIndex() == edgeIndex && output.blockingTaskIndex() >= 0),
+        getTasks(edge.sourceVertex()).stream()
+            .filter(TaskStatus::reporting)
+            .flatMap(task -> task.outputs().stream())
+            .filter(output -> output.edgeIndex() == edgeIndex)
+            .map(TaskStatus.Output::fullestChannel)
+            .max(Comparator.comparingDouble(JobStatus.Channel::creditRatio))
+            .orElse(null));
   }
 
   private List<TaskStatus> getTasks(int vertexIndex) {

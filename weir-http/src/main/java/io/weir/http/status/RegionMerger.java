@@ -39,7 +39,8 @@ final class RegionMerger {
     return new JobSnapshot(
         new RegionMerger(job.status(), region.status()).mergeStatuses(),
         appendElements(job.tasks(), region.tasks().stream()).toList(),
-        appendElements(job.checkpoints(), region.checkpoints().stream()).toList());
+        appendElements(job.checkpoints(), region.checkpoints().stream()).toList(),
+        appendElements(job.counters(), region.counters().stream()).toList());
   }
 
   private JobStatus mergeStatuses() {
@@ -161,7 +162,8 @@ final class RegionMerger {
         vertex.watermarkLagMillis(),
         vertex.sourceLag(),
         vertex.stateBytes(),
-        vertex.bufferedBytes());
+        vertex.bufferedBytes(),
+        vertex.stalled());
   }
 
   private JobStatus.Edge adaptEdge(JobStatus.Edge edge) {
@@ -176,7 +178,8 @@ final class RegionMerger {
         edge.bytesPerSecond(),
         edge.usedCreditBytes(),
         edge.creditBytes(),
-        edge.blocked());
+        edge.blocked(),
+        edge.fullestChannel());
   }
 
   private String qualifyId(String vertexId) {

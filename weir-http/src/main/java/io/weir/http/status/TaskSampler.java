@@ -2,9 +2,11 @@ package io.weir.http.status;
 
 import io.weir.protocol.job.AttemptReport.EdgeReport;
 import io.weir.protocol.job.AttemptReport.TaskReport;
+import io.weir.protocol.job.SecretMask;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one task's cumulative counters into rates. Their time base is the task's own elapsed time,
@@ -43,9 +45,11 @@ final class TaskSampler {
             null));
   }
 
-  void addReport(TaskReport report, long nowMillis) {
-    if (report.elapsedNanos() <= reports.getLast().elapsedNanos()) {
-      return;
+  /** Returns the preceding report, or null if {@code report} is not new. */
+  @Nullable TaskReport addReport(TaskReport report, long nowMillis) {
+    TaskReport previous = reports.getLast();
+    if (report.elapsedNanos() <= previous.elapsedNanos()) {
+      return null;
     }
     lastReportMillis = nowMillis;
     // The previous report always stays, as the start of the window.
@@ -54,9 +58,10 @@ final class TaskSampler {
       reports.removeFirst();
     }
     reports.add(report);
+    return previous;
   }
 
-  TaskStatus createStatus(long nowMillis) {
+  TaskStatus createStatus(SecretMask mask, long nowMillis) {
     TaskReport first = reports.getFirst();
     TaskReport last = reports.getLast();
     boolean reporting = reports.size() > 1 && nowMillis - lastReportMillis < REPORT_TIMEOUT_MILLIS;
@@ -64,12 +69,14 @@ final class TaskSampler {
     double perSecond = perNano * 1e9;
     double backpressuredRatio =
         roundRatio((last.backpressuredNanos() - first.backpressuredNanos()) * perNano);
+    String stallCause = last.stallCause() == null ? last.fullBuffer() : last.stallCause();
     return new TaskStatus(
         vertexIndex,
         taskIndex,
         worker,
         reporting,
         last.stallCause() != null,
+        stallCause == null ? null : mask.maskText(stallCause),
         last.recordsIn(),
         Math.rint((last.recordsIn() - first.recordsIn()) * perSecond * 10) / 10,
         roundRatio((last.busyNanos() - first.busyNanos()) * perNano),
@@ -107,7 +114,9 @@ final class TaskSampler {
         Math.rint(byteCount * perSecond),
         last.usedCreditBytes(),
         last.creditBytes(),
-        blockingTaskIndex);
+        blockingTaskIndex,
+        new JobStatus.Channel(
+            taskIndex, last.fullestTaskIndex(), roundRatio(last.maxCreditRatio())));
   }
 
   private static double roundRatio(double ratio) {

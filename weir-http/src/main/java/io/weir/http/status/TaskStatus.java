@@ -3,6 +3,7 @@ package io.weir.http.status;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.weir.protocol.job.AttemptReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task, with rates and ratios over the last few seconds.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param reporting false if its worker has sent no recent report; rates and ratios are then 0, and
  *     the other figures are old
  * @param stalled true if it retries a call or waits for one
+ * @param stallCause describes that call, or the full buffer for which it pauses the sources
  * @param watermark {@code Long.MIN_VALUE} before the first
  */
 public record TaskStatus(
@@ -18,6 +20,7 @@ public record TaskStatus(
     String worker,
     boolean reporting,
     boolean stalled,
+    @Nullable String stallCause,
     long recordCount,
     double recordsPerSecond,
     double busyRatio,
@@ -40,5 +43,6 @@ public record TaskStatus(
       double bytesPerSecond,
       long usedCreditBytes,
       long creditBytes,
-      int blockingTaskIndex) {}
+      int blockingTaskIndex,
+      JobStatus.Channel fullestChannel) {}
 }

@@ -1,13 +1,13 @@
 // The checkpoint history: a stacked bar per checkpoint, and percentiles per phase.
 
+import { AXIS_WIDTH, createChart, createScale, measureChartWidth } from "./chart.js";
 import { createSvg } from "./dom.js";
 import { formatBytes, formatMillis, formatTime } from "./format.js";
 import { createLegend, createNote, createTable } from "./widgets.js";
 
-const WIDTH = 1320;
 const HEIGHT = 150;
-const AXIS_WIDTH = 60;
-const TOP = 16;
+const MIN_BAR_WIDTH = 3;
+const MIN_LABEL_WIDTH = 80;
 const MIN_BAR_COUNT = 100;
 const PHASES = ["snapshot", "write", "commit"];
 
@@ -30,30 +30,43 @@ export function renderCheckpoints(checkpoints) {
   ];
 }
 
-function renderChart(checkpoints) {
-  const maxMillis = Math.max(1, ...checkpoints.map(getTotalMillis));
-  const step = (WIDTH - AXIS_WIDTH) / Math.max(MIN_BAR_COUNT, checkpoints.length);
-  const getY = (millis) => TOP + HEIGHT * (1 - millis / maxMillis);
-  const gridLines = [0, maxMillis / 2, maxMillis].map((millis) => [
-    createSvg("path", { class: "grid", d: `M${AXIS_WIDTH} ${getY(millis)}H${WIDTH}` }),
-    createSvg("text", { class: "detail right", x: AXIS_WIDTH - 8, y: getY(millis) + 4 }, formatMillis(millis)),
-  ]);
+/** Returns the slowest of each group of successive checkpoints, so that at most `maxCount` remain. */
+function selectSlowest(checkpoints, maxCount) {
+  const groupSize = Math.ceil(checkpoints.length / maxCount);
+  return [...Map.groupBy(checkpoints, (_, index) => Math.floor(index / groupSize)).values()].map((group) =>
+    group.reduce((slowest, next) => (getTotalMillis(next) > getTotalMillis(slowest) ? next : slowest)),
+  );
+}
+
+function renderChart(allCheckpoints) {
+  const width = measureChartWidth();
+  const maxBarCount = Math.floor((width - AXIS_WIDTH) / MIN_BAR_WIDTH);
+  const checkpoints = selectSlowest(allCheckpoints, maxBarCount);
+  const step = (width - AXIS_WIDTH) / Math.max(Math.min(MIN_BAR_COUNT, maxBarCount), checkpoints.length);
+  const scale = createScale(HEIGHT, Math.max(1, ...checkpoints.map(getTotalMillis)));
+  let nextLabelX = 0;
   const bars = checkpoints.map((checkpoint, index) => {
     const x = AXIS_WIDTH + index * step;
     let sumMillis = 0;
     const segments = PHASES.map((phase) => {
-      const bottom = getY(sumMillis);
+      const bottom = scale.getY(sumMillis);
       sumMillis += getMillis(checkpoint, phase);
-      const y = getY(sumMillis);
+      const y = scale.getY(sumMillis);
       return createSvg("rect", { class: phase, x, y, width: step * 0.8, height: bottom - y });
     });
-    const attemptMark = checkpoints[index - 1]?.attempt !== checkpoint.attempt && [
-      createSvg("path", { class: "attempt", d: `M${x} 0V${TOP + HEIGHT}` }),
-      createSvg("text", { class: "detail", x: x + 5, y: 10 }, `attempt ${checkpoint.attempt}`),
-    ];
-    return createSvg("g", {}, createSvg("title", {}, describeCheckpoint(checkpoint)), segments, attemptMark);
+    const startsAttempt = checkpoints[index - 1]?.attempt !== checkpoint.attempt;
+    const hasLabel = startsAttempt && x >= nextLabelX && x + MIN_LABEL_WIDTH <= width;
+    nextLabelX = hasLabel ? x + MIN_LABEL_WIDTH : nextLabelX;
+    return createSvg(
+      "g",
+      {},
+      createSvg("title", {}, describeCheckpoint(checkpoint)),
+      segments,
+      startsAttempt && createSvg("path", { class: "attempt", d: `M${x} 0V${scale.getY(0)}` }),
+      hasLabel && createSvg("text", { class: "detail", x: x + 5, y: 12 }, `attempt ${checkpoint.attempt}`),
+    );
   });
-  return createSvg("svg", { class: "chart", viewBox: `0 0 ${WIDTH} ${TOP + HEIGHT + 8}` }, gridLines, bars);
+  return createChart(width, scale, 8, bars);
 }
 
 function describeCheckpoint(checkpoint) {

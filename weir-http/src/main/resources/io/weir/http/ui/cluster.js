@@ -3,7 +3,10 @@
 import { fetchJson } from "./api.js";
 import { createHtml } from "./dom.js";
 import { formatBytes, formatCount, formatMillis, formatRate, UNKNOWN } from "./format.js";
-import { createBadge, createJobBadges, createTable, createText, getJobLink } from "./widgets.js";
+import { createBadge, createFinding, createJobBadges, createTable, createText, getJobLink } from "./widgets.js";
+
+const MAX_NAME_COUNT = 8;
+const COLLATOR = new Intl.Collator("en", { numeric: true });
 
 function renderList(title, table) {
   return [
@@ -13,7 +16,9 @@ function renderList(title, table) {
 }
 
 export async function loadJobsPage() {
-  const jobs = await fetchJson("/api/jobs");
+  const [jobs, workers, coordinators] = await Promise.all(
+    ["/api/jobs", "/api/workers", "/api/coordinators"].map(fetchJson),
+  );
   const columns = {
     Name: (job) => createHtml("a", { href: getJobLink(job.id) }, job.name),
     State: (job) => createJobBadges(job),
@@ -24,19 +29,45 @@ export async function loadJobsPage() {
     Tasks: (job) => job.task_count,
     Finding: (job) => createText(job.stall_cause ?? (job.watermark_holder ?? job.bottleneck)?.description ?? ""),
   };
-  return renderList(
-    "Jobs",
-    createTable(columns, jobs.toReversed(), "There is no job. Start one with weir job submit."),
+  return [
+    renderOutages(workers, coordinators),
+    renderList("Jobs", createTable(columns, jobs.toReversed(), "There is no job. Start one with weir job submit.")),
+  ];
+}
+
+function renderOutages(workers, coordinators) {
+  const describeWorker = (worker) => ({ ...worker, down: isDown(worker) });
+  const describeReplica = (replica) => ({ ...replica, down: getReplicaState(replica) === "unavailable" });
+  const nodes = [...coordinators.map(describeReplica), ...workers.map(describeWorker)];
+  const zones = [...Map.groupBy(nodes, (node) => node.zone)]
+    .filter(([zone]) => zone !== "")
+    .map(([zone, members]) => ({ id: zone, down: members.every((node) => node.down) }));
+  return createHtml(
+    "div",
+    { id: "findings" },
+    renderOutage("Zones", zones),
+    renderOutage("Coordinators", coordinators.map(describeReplica)),
+    renderOutage("Workers", workers.map(describeWorker)),
+  );
+}
+
+function renderOutage(label, members) {
+  const ids = members.filter((member) => member.down).map((member) => member.id);
+  const names = ids.toSorted(COLLATOR.compare).slice(0, MAX_NAME_COUNT).join(", ");
+  const remainder = ids.length > MAX_NAME_COUNT ? ` and ${ids.length - MAX_NAME_COUNT} more` : "";
+  return (
+    ids.length > 0 &&
+    createFinding("unavailable", label, `${ids.length} of ${members.length} down: ${names}${remainder}`, "#/workers")
   );
 }
 
 export async function loadWorkersPage() {
   const [workers, coordinators] = await Promise.all([fetchJson("/api/workers"), fetchJson("/api/coordinators")]);
-  const collator = new Intl.Collator("en", { numeric: true });
-  workers.sort((left, right) => left.available - right.available || collator.compare(left.id, right.id));
+  workers.sort((left, right) => left.available - right.available || COLLATOR.compare(left.id, right.id));
   const columns = {
     Worker: (worker) => worker.id,
     State: (worker) => createBadge(isDown(worker) ? "unavailable" : worker.available ? "available" : worker.exclusion),
+    Zone: (worker) => worker.zone || UNKNOWN,
     Host: (worker) => worker.host_label,
     Tasks: (worker) => worker.task_count,
     "Busy threads": (worker) => (isDown(worker) ? UNKNOWN : worker.busy_threads.toFixed(2)),
@@ -45,6 +76,7 @@ export async function loadWorkersPage() {
   const coordinatorColumns = {
     Coordinator: (replica) => replica.id,
     State: (replica) => createBadge(getReplicaState(replica)),
+    Zone: (replica) => replica.zone || UNKNOWN,
   };
   return [
     renderList("Coordinators", createTable(coordinatorColumns, coordinators, "")),

@@ -60,24 +60,27 @@ function renderVertex(job, index, box, selected) {
 }
 
 function renderEdge(edge, reporting, { data, end }) {
-  const creditRatio = edge.used_credit_bytes / Math.max(1, edge.credit_bytes);
+  const channel = edge.fullest_channel;
   const labelX = end.x - LABEL_WIDTH / 2 - 4;
-  const credit = `${formatBytes(edge.used_credit_bytes)} of ${formatBytes(edge.credit_bytes)} credit`;
-  const traffic = `${formatBytes(edge.bytes_per_second)}/s, ${credit}`;
+  const current = reporting && channel !== null;
+  const traffic =
+    current &&
+    `${formatBytes(edge.bytes_per_second)}/s. The fullest channel, from task ${channel.source_task} ` +
+      `to task ${channel.target_task}, uses ${formatRatio(channel.credit_ratio)} of its credit`;
   return createSvg(
     "g",
     { class: `edge ${edge.blocked ? "backpressured" : ""}` },
     createSvg(
       "title",
       {},
-      `${edge.name}: ${edge.routing.toLowerCase()}, ${reporting ? traffic : "no report"}`,
+      `${edge.name}: ${edge.routing.toLowerCase()}, ${traffic || "no report"}`,
     ),
     createSvg("path", { class: "line", d: data, "stroke-width": 1 + Math.log10(1 + edge.records_per_second) / 3 }),
     createSvg("path", { class: "arrow", d: `M${end.x} ${end.y}l-9 -5v10z` }),
     createSvg(
       "text",
       { class: "rate", x: labelX, y: end.y - 6 },
-      reporting ? `${formatCount(edge.records_per_second)}/s · credit ${formatRatio(creditRatio)}` : UNKNOWN,
+      current ? `${formatCount(edge.records_per_second)}/s · fullest ${formatRatio(channel.credit_ratio)}` : UNKNOWN,
     ),
     createSvg("text", { class: "detail", x: labelX, y: end.y + 14 }, truncateText(edge.transports.join(" + "), 22)),
   );

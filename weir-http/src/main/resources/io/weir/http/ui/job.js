@@ -5,15 +5,20 @@ import { renderCheckpoints } from "./checkpoints.js";
 import { createHtml } from "./dom.js";
 import { formatCount, formatMillis, formatRate, formatTime } from "./format.js";
 import { renderGraph } from "./graph.js";
+import { renderStaleness } from "./staleness.js";
 import { renderTasks } from "./tasks.js";
-import { createBadge, createJobBadges, createNote, createTable, createText, getJobLink } from "./widgets.js";
+import { createBadge, createFinding, createJobBadges, createNote, createTable, createText, getJobLink } from "./widgets.js";
 
 const STALE_COMMIT_MILLIS = 5000;
 
 export async function loadJobPage(nameOrId, tab = "checkpoints", vertexText = "") {
   const job = await fetchJson(`/api/jobs/${encodeURIComponent(nameOrId)}`);
   const vertexIndex = tab === "tasks" ? selectVertex(job, vertexText) : -1;
-  const panel = await loadPanel(job, tab, vertexIndex);
+  const path = `/api/jobs/${encodeURIComponent(job.id)}`;
+  const [panel, staleness] = await Promise.all([
+    loadPanel(job, path, tab, vertexIndex),
+    fetchJson(`${path}/staleness`),
+  ]);
   return [
     createHtml(
       "div",
@@ -24,6 +29,7 @@ export async function loadJobPage(nameOrId, tab = "checkpoints", vertexText = ""
     ),
     renderFigures(job),
     renderFindings(job),
+    renderStaleness(staleness),
     renderGraph(job, vertexIndex),
     createHtml("section", { class: "card" }, renderTabs(job, tab), createHtml("div", { id: "panel" }, panel)),
   ];
@@ -38,8 +44,7 @@ function selectVertex(job, vertexText) {
   return job.vertices[index] ? index : Math.max(0, findVertexIndex(job, job.bottleneck?.vertex));
 }
 
-async function loadPanel(job, tab, vertexIndex) {
-  const path = `/api/jobs/${encodeURIComponent(job.id)}`;
+async function loadPanel(job, path, tab, vertexIndex) {
   switch (tab) {
     case "tasks":
       return renderTasks(job.vertices[vertexIndex], await fetchJson(`${path}/tasks/${vertexIndex}`));
@@ -85,27 +90,44 @@ function renderFigures(job) {
   );
 }
 
+function getTasksLink(job, vertexId) {
+  return getJobLink(job.id, "tasks", findVertexIndex(job, vertexId));
+}
+
+/** Returns the page that shows the details of the job's stall. */
+function getStallLink(job) {
+  const holder = job.watermark_holder;
+  if (job.errors.some((failure) => job.stall_cause.includes(failure.message))) {
+    return getJobLink(job.id, "exceptions");
+  }
+  const stalled = job.vertices.find((vertex) => vertex.stalled);
+  if (stalled) {
+    return getTasksLink(job, stalled.id);
+  }
+  if (holder?.lag_millis === null) {
+    return getTasksLink(job, holder.source);
+  }
+  if (job.vertices.some((vertex) => !vertex.reporting)) {
+    return "#/workers";
+  }
+  const waiting = job.vertices.find((vertex) =>
+    vertex.operator_names.some((name) => job.stall_cause.includes(`operator ${name} `)),
+  );
+  return waiting ? getTasksLink(job, waiting.id) : getJobLink(job.id, "checkpoints");
+}
+
 function renderFindings(job) {
-  const createFinding = (kind, label, text, ...segments) =>
-    createHtml("a", { class: kind, href: getJobLink(job.id, ...segments) }, createHtml("b", {}, label), text);
   const { bottleneck, watermark_holder: holder } = job;
   return createHtml(
     "div",
     { id: "findings" },
-    job.stall_cause !== null && createFinding("stalled", "Stalled", job.stall_cause, "exceptions"),
+    job.stall_cause !== null && createFinding("stalled", "Stalled", job.stall_cause, getStallLink(job)),
     job.state === "RESTARTING" &&
       !job.stall_cause?.includes(job.errors[0].message) &&
-      createFinding("saturated", "Failure", job.errors[0].message, "exceptions"),
+      createFinding("saturated", "Failure", job.errors[0].message, getJobLink(job.id, "exceptions")),
     bottleneck &&
-      createFinding(
-        "saturated",
-        "Bottleneck",
-        bottleneck.description,
-        "tasks",
-        findVertexIndex(job, bottleneck.vertex),
-      ),
-    holder &&
-      createFinding("backpressured", "Event time", holder.description, "tasks", findVertexIndex(job, holder.source)),
+      createFinding("saturated", "Bottleneck", bottleneck.description, getTasksLink(job, bottleneck.vertex)),
+    holder && createFinding("backpressured", "Event time", holder.description, getTasksLink(job, holder.source)),
   );
 }
 

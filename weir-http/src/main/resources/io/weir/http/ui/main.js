@@ -1,6 +1,14 @@
 // Login, routing by the URL fragment, and the refresh loop.
 
-import { deleteToken, hasToken, saveToken, SILENCE_MESSAGE, UnauthorizedError } from "./api.js";
+import {
+  deleteToken,
+  diagnoseSilence,
+  hasToken,
+  HEALTH_TIMEOUT_MILLIS,
+  saveToken,
+  SILENCE_MESSAGE,
+  UnauthorizedError,
+} from "./api.js";
 import { loadJobsPage, loadWorkersPage } from "./cluster.js";
 import { createHtml, patchChildren } from "./dom.js";
 import { loadJobPage } from "./job.js";
@@ -53,6 +61,12 @@ function showFailure(cause) {
   showNotice(`Cannot refresh: ${cause}.`);
 }
 
+function reportSilence() {
+  let cause = SILENCE_MESSAGE;
+  diagnoseSilence().then((diagnosis) => (cause = diagnosis));
+  silenceTimer = setTimeout(() => showFailure(cause), HEALTH_TIMEOUT_MILLIS);
+}
+
 async function refreshPage() {
   clearTimeout(timer);
   clearTimeout(silenceTimer);
@@ -71,7 +85,7 @@ async function refreshPage() {
     removePreviousPage();
   }
   const requestedFragment = location.hash;
-  silenceTimer = setTimeout(() => showFailure(SILENCE_MESSAGE), SILENCE_MILLIS);
+  silenceTimer = setTimeout(reportSilence, SILENCE_MILLIS - HEALTH_TIMEOUT_MILLIS);
   const [result] = await Promise.allSettled([Promise.resolve().then(loadPage)]);
   if (refreshId !== refreshCount) {
     return;
@@ -103,6 +117,12 @@ login.addEventListener("submit", (event) => {
   saveToken(token.value);
   login.reset();
   refreshPage();
+});
+// A finding's details are in the panel, which is below the fold.
+page.addEventListener("click", (event) => {
+  if (event.target.closest("#findings a")) {
+    document.getElementById("panel")?.parentElement.scrollIntoView();
+  }
 });
 logout.addEventListener("click", () => logOut(""));
 addEventListener("hashchange", refreshPage);

@@ -64,3 +64,8 @@ export function createLegend(labels) {
   const entries = Object.entries(labels).map(([kind, label]) => createHtml("span", { class: kind }, label));
   return createHtml("p", { class: "legend" }, entries);
 }
+
+/** Returns a banner that links to the details of `text`. */
+export function createFinding(kind, label, text, href) {
+  return createHtml("a", { class: kind, href }, createHtml("b", {}, label), text);
+}

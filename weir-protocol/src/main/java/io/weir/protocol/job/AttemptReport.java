@@ -1,6 +1,8 @@
 package io.weir.protocol.job;
 
+import io.weir.api.graph.MetricValue;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,8 @@ public record AttemptReport(
    * @param waitingRecord a record in a temporal join that ordered output waits for, or null
    * @param fullBuffer describes the waiting records for which sources are paused, or is null
    * @param readableLag {@code sourceLag} without the records that wait for a join's versions
+   * @param rejectCounts a source's, by reason
+   * @param metrics the job's own; a missing one is 0
    */
   public record TaskReport(
       int vertexIndex,
@@ -48,7 +52,9 @@ public record AttemptReport(
       @Nullable String stallCause,
       @Nullable WaitingRecordReport waitingRecord,
       @Nullable String fullBuffer,
-      long readableLag) {
+      long readableLag,
+      Map<String, Long> rejectCounts,
+      List<MetricValue> metrics) {
     /** Creates the report of a task without a waiting record. */
     public TaskReport(
         int vertexIndex,
@@ -80,7 +86,9 @@ public record AttemptReport(
           stallCause,
           null,
           null,
-          sourceLag);
+          sourceLag,
+          Map.of(),
+          List.of());
     }
   }
 
@@ -101,6 +109,8 @@ public record AttemptReport(
    * @param transports the transports in use
    * @param usedCreditBytes credit that the receivers have not returned
    * @param blockingTaskIndex the target task whose credit is exhausted, or -1
+   * @param fullestTaskIndex the target of the channel that uses {@code maxCreditRatio} of its
+   *     credit
    */
   public record EdgeReport(
       int edgeIndex,
@@ -109,7 +119,9 @@ public record AttemptReport(
       long byteCount,
       long usedCreditBytes,
       long creditBytes,
-      int blockingTaskIndex) {}
+      int blockingTaskIndex,
+      int fullestTaskIndex,
+      double maxCreditRatio) {}
 
   /**
    * One source partition.
@@ -117,6 +129,7 @@ public record AttemptReport(
    * @param silenceMillis the time since its last record or heartbeat
    * @param maxLeadMillis how far its reporting interval can put a record ahead of {@code logTime}
    * @param jumpTime its lowest time that further records must confirm, or {@code Long.MAX_VALUE}
+   * @param lag its unread offsets, or null if the source does not tell
    */
   public record PartitionReport(
       int partition,
@@ -124,10 +137,11 @@ public record AttemptReport(
       long logTime,
       long silenceMillis,
       long maxLeadMillis,
-      long jumpTime) {
-    /** Creates a report without a reporting interval and without a jump. */
+      long jumpTime,
+      @Nullable Long lag) {
+    /** Creates a report without a reporting interval, a jump or a lag. */
     public PartitionReport(int partition, long nextOffset, long logTime, long silenceMillis) {
-      this(partition, nextOffset, logTime, silenceMillis, 0, Long.MAX_VALUE);
+      this(partition, nextOffset, logTime, silenceMillis, 0, Long.MAX_VALUE, null);
     }
   }
 

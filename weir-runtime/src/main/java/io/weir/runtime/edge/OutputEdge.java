@@ -332,6 +332,8 @@ public abstract class OutputEdge implements Consumer<Object> {
     long usedCreditBytes = 0;
     long creditBytes = 0;
     int blockingTaskIndex = -1;
+    int fullestTaskIndex = 0;
+    double maxCreditRatio = 0;
     for (int index = 0; index < channels.length; index++) {
       OutputChannel channel = channels[index];
       transports.add(hasLog ? plan.transport() : channel.getTransportName());
@@ -339,6 +341,12 @@ public abstract class OutputEdge implements Consumer<Object> {
       usedCreditBytes += channel.getUsedCreditBytes();
       creditBytes += channel.getWindowBytes();
       blockingTaskIndex = channel.isBlocked() ? index : blockingTaskIndex;
+      double creditRatio =
+          (double) channel.getUsedCreditBytes() / Math.max(1, channel.getWindowBytes());
+      if (creditRatio > maxCreditRatio) {
+        maxCreditRatio = creditRatio;
+        fullestTaskIndex = index;
+      }
     }
     return new AttemptReport.EdgeReport(
         edgeIndex,
@@ -347,7 +355,9 @@ public abstract class OutputEdge implements Consumer<Object> {
         byteCount,
         usedCreditBytes,
         creditBytes,
-        blockingTaskIndex);
+        blockingTaskIndex,
+        fullestTaskIndex,
+        maxCreditRatio);
   }
 
   private void releaseHeldRecords(Marker marker) {

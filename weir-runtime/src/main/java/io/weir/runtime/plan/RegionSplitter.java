@@ -87,7 +87,8 @@ final class RegionSplitter {
         graph.parallelismById(),
         graph.stateSettingsById(),
         declaration.map(RegionDeclaration::checkpointInterval).orElse(graph.checkpointInterval()),
-        declaration.stream().toList());
+        declaration.stream().toList(),
+        graph.metrics());
   }
 
   /** A side output needs a consumer also where {@code consumer} does not run. */

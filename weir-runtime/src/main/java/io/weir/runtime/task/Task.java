@@ -2,6 +2,7 @@ package io.weir.runtime.task;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.graph.MetricValue;
 import io.weir.api.transport.EdgeLog;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.AttemptReport;
@@ -20,7 +21,9 @@ import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Origins;
 import io.weir.state.keyed.KeyedStore;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One parallel instance of a vertex. {@link TaskActor} serializes all calls. */
@@ -184,7 +187,18 @@ public final class Task {
         findStallCause() instanceof String cause ? SecretMask.maskResolved(cause) : null,
         chain.joinWaitReporter == null ? null : chain.joinWaitReporter.createReport(sliceEndNanos),
         chain.waitLimit == null ? null : chain.waitLimit.describeWait(),
-        source == null ? 0 : source.getReadableLag());
+        source == null ? 0 : source.getReadableLag(),
+        source == null ? Map.of() : source.getRejectCounts(),
+        readMetrics());
+  }
+
+  /** The region's first task also reports the unused metrics, so that each series starts at 0. */
+  private List<MetricValue> readMetrics() {
+    boolean first = setup.vertexIndex() == 0 && setup.context().getTaskIndex() == 0;
+    return setup.graph().getLogicalGraph().metrics().stream()
+        .map(Supplier::get)
+        .filter(value -> first || value.sumCounts() != 0)
+        .toList();
   }
 
   private @Nullable String findStallCause() {

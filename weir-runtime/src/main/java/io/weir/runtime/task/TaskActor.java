@@ -160,7 +160,9 @@ public final class TaskActor {
         report.stallCause(),
         report.waitingRecord(),
         report.fullBuffer(),
-        report.readableLag());
+        report.readableLag(),
+        report.rejectCounts(),
+        report.metrics());
   }
 
   private void runSlice() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.Job;
 import io.weir.api.connector.StartPosition;
+import io.weir.api.graph.MetricValue;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The production runtime for one attempt, with a coordinator that commits every proposal. */
@@ -204,6 +206,14 @@ final class EmbeddedWorker implements CoordinatorClient {
                     task.bufferedBytes(),
                     task.outputs().stream().mapToLong(edge -> edge.recordCount()).sum()))
         .toList();
+  }
+
+  /** Returns the totals of all tasks by name. */
+  Map<String, MetricValue> sumMetrics() {
+    return runtime.getReports().stream()
+        .flatMap(report -> report.tasks().stream())
+        .flatMap(task -> task.metrics().stream())
+        .collect(Collectors.toMap(MetricValue::name, value -> value, MetricValue::addValue));
   }
 
   void stopJob() {

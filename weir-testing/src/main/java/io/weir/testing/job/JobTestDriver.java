@@ -2,6 +2,7 @@ package io.weir.testing.job;
 
 import io.weir.api.Job;
 import io.weir.api.connector.StartPosition;
+import io.weir.api.graph.MetricValue;
 import io.weir.api.graph.Operation;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
@@ -163,6 +164,19 @@ public final class JobTestDriver implements AutoCloseable {
     return output.takeValues(type);
   }
 
+  /** Processes all input, and returns a counter's total since the start, update or rewind. */
+  public long readCounter(String name) {
+    return readMetric(name, true).sumCounts();
+  }
+
+  /**
+   * Like {@link #readCounter}, with a histogram's count for each upper bound, and a last one for
+   * the greater values. Each value counts in one bucket.
+   */
+  public List<Long> readHistogram(String name) {
+    return readMetric(name, false).counts();
+  }
+
   /**
    * Continues with {@code job} from a checkpoint on a new worker, as {@code weir job update} does.
    * With an unchanged job, this shows whether it keeps anything outside its declared state.
@@ -243,6 +257,19 @@ public final class JobTestDriver implements AutoCloseable {
   public void close() {
     worker.stopJob();
     TemporaryDirectories.deleteDirectory(directory);
+  }
+
+  private MetricValue readMetric(String name, boolean counter) {
+    runUntilIdle();
+    var values = new TreeMap<>(worker.sumMetrics());
+    values.values().removeIf(value -> value.isCounter() != counter);
+    MetricValue value = values.get(name);
+    if (value == null) {
+      throw new IllegalArgumentException(
+          "name=%s is not one of the %s %s"
+              .formatted(name, counter ? "counters" : "histograms", values.keySet()));
+    }
+    return value;
   }
 
   private Job isolateJob(Job job) {

@@ -85,9 +85,19 @@ final class DeferredBatches {
   long countOffsets() {
     long count = 0;
     for (ArrayDeque<FetchedBatches> queue : queueByPartition.values()) {
-      count += queue.isEmpty() ? 0 : queue.getLast().nextOffset() - queue.getFirst().startOffset();
+      count += countOffsets(queue);
     }
     return count;
+  }
+
+  /** Adds {@link #countOffsets()} by partition. */
+  void addLags(Map<Integer, Long> lags) {
+    queueByPartition.forEach(
+        (partition, queue) -> lags.merge(partition, countOffsets(queue), Long::sum));
+  }
+
+  private static long countOffsets(ArrayDeque<FetchedBatches> queue) {
+    return queue.isEmpty() ? 0 : queue.getLast().nextOffset() - queue.getFirst().startOffset();
   }
 
   /** Removes and returns some held batches that can be read now, if there are any. */

@@ -207,6 +207,14 @@ public final class KafkaReader<T> implements SourceReader<T> {
   }
 
   @Override
+  public Map<Integer, Long> getPartitionLags() {
+    var lags = new HashMap<Integer, Long>();
+    fetcher.addLags(lags);
+    deferred.addLags(lags);
+    return lags;
+  }
+
+  @Override
   public long getReadableLag() {
     return fetcher.getLag();
   }

@@ -186,6 +186,16 @@ public final class TopicFetcher {
     return lag;
   }
 
+  /** Adds {@link #getLag} by partition. */
+  void addLags(Map<Integer, Long> lags) {
+    for (PartitionCursor cursor : cursors) {
+      lags.merge(cursor.partition, cursor.lag, Long::sum);
+    }
+    for (FetchedBatches fetched : queue) {
+      lags.merge(fetched.partition(), fetched.nextOffset() - fetched.startOffset(), Long::sum);
+    }
+  }
+
   void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
     committer.acknowledgeOffsets(nextOffsets);
   }

@@ -92,6 +92,7 @@ final class KafkaSourceTest {
       reader.minDeferredTimestamp = startMillis + 2;
       reader.readValues(2);
       assertThat(reader.reader.getLag()).isEqualTo(3);
+      assertThat(reader.reader.getPartitionLags()).isEqualTo(Map.of(0, 3L));
       assertThat(reader.reader.getReadableLag()).isZero();
       reader.minDeferredTimestamp = Long.MAX_VALUE;
       assertThat(reader.readValues(5)).containsExactly("v0", "v1", "v2", "v3", "v4");

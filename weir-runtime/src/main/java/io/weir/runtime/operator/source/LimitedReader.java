@@ -209,6 +209,11 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   @Override
+  public Map<Integer, Long> getPartitionLags() {
+    return reader.getPartitionLags();
+  }
+
+  @Override
   public long getReadableLag() {
     return reader.getReadableLag();
   }

@@ -21,8 +21,11 @@ import io.weir.runtime.upgrade.UnknownLateness;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,8 @@ abstract class SourceEmitter {
   private long pollEndCount;
 
   private long heartbeatCount;
+  private final Map<RejectedRecord.Reason, Long> rejectCounts =
+      new EnumMap<>(RejectedRecord.Reason.class);
 
   SourceEmitter(SourceSetup setup) {
     this.setup = setup;
@@ -366,6 +371,15 @@ abstract class SourceEmitter {
                 : ""));
   }
 
+  /** Returns a count for the name of each reason, also where it is 0. */
+  final Map<String, Long> getRejectCounts() {
+    var countsByName = new TreeMap<String, Long>();
+    for (RejectedRecord.Reason reason : RejectedRecord.Reason.values()) {
+      countsByName.put(reason.name(), rejectCounts.getOrDefault(reason, 0L));
+    }
+    return countsByName;
+  }
+
   private void rejectRecord(
       SourceRecord record, long logTime, RejectedRecord.Reason reason, String detail) {
     if (!output.hasSideOutput(RejectedRecord.TAG)) {
@@ -373,6 +387,7 @@ abstract class SourceEmitter {
           "input record is %s: %s. To continue past such records, write the source's getRejects() to a sink. A failing job accepts an update that adds one"
               .formatted(reason.name().toLowerCase(Locale.ROOT), detail));
     }
+    rejectCounts.merge(reason, 1L, Long::sum);
     // Before its partition has a log time, a reject takes the log's own timestamp.
     long timestamp =
         logTime != Times.UNKNOWN

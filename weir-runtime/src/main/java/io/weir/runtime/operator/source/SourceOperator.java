@@ -383,6 +383,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return emitter.getValueCount();
   }
 
+  public Map<String, Long> getRejectCounts() {
+    return emitter.getRejectCounts();
+  }
+
   public long getRecordCount() {
     return emitter.getRecordCount();
   }
@@ -418,6 +422,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   public List<AttemptReport.PartitionReport> createPartitionReports() {
+    Map<Integer, Long> lags = reader.getPartitionLags();
     long nowNanos = context.scheduler().getNanoTime();
     return partitions.stream()
         .map(
@@ -430,7 +435,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
                     partition.jumps.findMaxLead(),
                     eventTime.kind() == EventTime.Kind.UNDECLARED
                         ? Times.END
-                        : partition.jumps.getMinJumpTime()))
+                        : partition.jumps.getMinJumpTime(),
+                    lags.get(partition.index)))
         .toList();
   }
 

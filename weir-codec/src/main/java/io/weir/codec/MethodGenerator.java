@@ -111,15 +111,17 @@ public final class MethodGenerator {
     return () -> code.ldc(constant);
   }
 
-  /** Calls a static method of a class, or an abstract one of an interface, without overloads. */
+  /** Calls a method without overloads. The first argument of an instance method is its receiver. */
   public Operand createCall(Class<?> owner, String name, Operand... arguments) {
     Method callee = Handles.getMethod(owner, name);
     return () -> {
       Arrays.stream(arguments).forEach(Operand::emitCode);
       if (Modifier.isStatic(callee.getModifiers())) {
         code.invokestatic(describeClass(owner), name, describeMethod(callee));
-      } else {
+      } else if (owner.isInterface()) {
         code.invokeinterface(describeClass(owner), name, describeMethod(callee));
+      } else {
+        code.invokevirtual(describeClass(owner), name, describeMethod(callee));
       }
     };
   }

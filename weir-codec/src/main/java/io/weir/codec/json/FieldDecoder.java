@@ -13,10 +13,11 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,11 +116,11 @@ record FieldDecoder(
   }
 
   private static ValueReader createEnumReader(Class<?> type, JsonNaming naming) {
-    var constants = new TreeMap<>(naming.mapConstants(type));
+    var constants = new HashMap<>(naming.mapConstants(type));
     return reader -> {
       Object constant = constants.get(reader.readString());
       if (constant == null) {
-        throw reader.createError("expected one of " + constants.keySet());
+        throw reader.createError("expected one of " + new TreeSet<>(constants.keySet()));
       }
       return constant;
     };

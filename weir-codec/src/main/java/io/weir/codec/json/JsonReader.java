@@ -21,6 +21,17 @@ final class JsonReader {
   private static final int MAX_SAFE_DIGITS = 18;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
+  private static final Literal NULL = Literal.encodeText("null");
+  private static final Literal TRUE = Literal.encodeText("true");
+  private static final Literal FALSE = Literal.encodeText("false");
+
+  /** A double holds every integer of this many digits, and these powers of ten, exactly. */
+  private static final int MAX_EXACT_DIGITS = 15;
+
+  private static final double[] POWERS_OF_TEN = {
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15
+  };
+
   private final byte[] array;
   private final int start;
   private final int end;
@@ -36,6 +47,27 @@ final class JsonReader {
     this.start = offset;
     this.position = offset;
     this.end = offset + length;
+  }
+
+  byte[] getArray() {
+    return array;
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  void setPosition(int newPosition) {
+    position = newPosition;
+  }
+
+  int getEnd() {
+    return end;
+  }
+
+  /** Returns true if an object may start here, and {@code paddingBytes} follow the document. */
+  boolean allowsCompactObject(int paddingBytes) {
+    return depth < MAX_DEPTH && array.length - end >= paddingBytes;
   }
 
   boolean canRewind() {
@@ -73,7 +105,11 @@ final class JsonReader {
   }
 
   private boolean consumeToken(char token) {
-    return consumeByte(token) || (peekToken() == token && consumeByte(token));
+    if (peekToken() != token) {
+      return false;
+    }
+    position++;
+    return true;
   }
 
   void expectToken(char token) throws MalformedRecordException {
@@ -107,12 +143,13 @@ final class JsonReader {
 
   /** Consumes a comma and returns true, or leaves the container. */
   boolean continueContainer(char closing) throws MalformedRecordException {
-    if (consumeToken(',')) {
-      return true;
+    int token = peekToken();
+    if (token != ',' && token != closing) {
+      throw createError("expected '" + closing + "'");
     }
-    expectToken(closing);
-    depth--;
-    return false;
+    position++;
+    depth -= token == closing ? 1 : 0;
+    return token == ',';
   }
 
   int getStringLength() {
@@ -192,11 +229,41 @@ final class JsonReader {
     peekToken();
     int first = position;
     skipNumber();
-    double value = Double.parseDouble(Utf8.createLatin1String(array, first, position - first));
+    double value = parseShortDouble(first);
+    if (!Double.isNaN(value)) {
+      return value;
+    }
+    value = Double.parseDouble(Utf8.createLatin1String(array, first, position - first));
     if (Double.isInfinite(value)) {
       throw createError("number exceeds the range of double");
     }
     return value;
+  }
+
+  /**
+   * Returns the valid number from {@code first} to the position, or NaN if it is long or has an
+   * exponent. The quotient of two exact values is rounded correctly.
+   */
+  private double parseShortDouble(int first) {
+    boolean negative = array[first] == '-';
+    int digitsStart = negative ? first + 1 : first;
+    if (position - digitsStart > MAX_EXACT_DIGITS) {
+      return Double.NaN;
+    }
+    long digits = 0;
+    int fractionLength = 0;
+    for (int index = digitsStart; index < position; index++) {
+      int character = array[index];
+      if (character > '9') {
+        return Double.NaN;
+      } else if (character == '.') {
+        fractionLength = position - index - 1;
+      } else {
+        digits = 10 * digits + (character - '0');
+      }
+    }
+    double magnitude = digits / POWERS_OF_TEN[fractionLength];
+    return negative ? -magnitude : magnitude;
   }
 
   /** Reads a number, or a string with one, which some writers use to keep its precision. */
@@ -226,13 +293,17 @@ final class JsonReader {
     if (peekToken() != 'n') {
       return false;
     }
-    expectWord("null");
+    expectWord("null", NULL);
     return true;
   }
 
   boolean readBoolean() throws MalformedRecordException {
     boolean value = peekToken() == 't';
-    expectWord(value ? "true" : "false");
+    if (value) {
+      expectWord("true", TRUE);
+    } else {
+      expectWord("false", FALSE);
+    }
     return value;
   }
 
@@ -268,7 +339,10 @@ final class JsonReader {
     }
   }
 
-  private void expectWord(String word) throws MalformedRecordException {
+  private void expectWord(String word, Literal literal) throws MalformedRecordException {
+    if (consumeLiteral(literal)) {
+      return;
+    }
     for (int index = 0; index < word.length(); index++) {
       if (!consumeByte(word.charAt(index))) {
         throw createError("expected " + word);

@@ -247,9 +247,7 @@ public final class OutputChannel {
     }
     // The link counts compressed bytes, so by itself it could hold back the whole window.
     unflushedSavedBytes += frame.length - message.length;
-    if (frame.length >= batchLimit
-        && unflushedSavedBytes < windowBytes / 4
-        && context.deferral() != FrameDeferral.Policy.ALWAYS) {
+    if (frame.length >= batchLimit && unflushedSavedBytes < windowBytes / 4) {
       context.link().bufferMessage(message);
     } else {
       unflushedSavedBytes = 0;

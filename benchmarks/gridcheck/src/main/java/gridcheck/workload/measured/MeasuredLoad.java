@@ -34,7 +34,7 @@ public class MeasuredLoad implements Workload {
     return planPartitions(context).parallelStream()
         .<PartitionSource>map(
             plan ->
-                new ReadingSource(context, plan, feederSizes, feederIds, this::getAlertProbability))
+                new ReadingSource(context, plan, feederSizes, feederIds, this))
         .toList();
   }
 
@@ -49,6 +49,18 @@ public class MeasuredLoad implements Workload {
   /** Returns the share of the readings that raise an alert, {@code elapsedMs} after the start. */
   double getAlertProbability(long elapsedMs) {
     return ALERT_PROBABILITY;
+  }
+
+  double getSensorShare() {
+    return SENSOR_TRAFFIC_SHARE;
+  }
+
+  String formatId(char prefix, int number, int minDigitCount) {
+    return Values.formatId(prefix, number, minDigitCount);
+  }
+
+  final String formatDeviceId(int device) {
+    return device < 0 ? formatId('S', ~device, 8) : formatId('M', device, 8);
   }
 
   private static PartitionSource createFeederEventSource(
@@ -73,23 +85,23 @@ public class MeasuredLoad implements Workload {
     return () -> records.hasNext() ? records.next() : null;
   }
 
-  private static String[] createFeederIds(WorkloadContext context) {
+  private String[] createFeederIds(WorkloadContext context) {
     return IntStream.range(0, context.feederCount())
-        .mapToObj(feeder -> Values.formatId('F', feeder, 5))
+        .mapToObj(feeder -> formatId('F', feeder, 5))
         .toArray(String[]::new);
   }
 
   /** Divides the readings among the partitions in proportion to the traffic of their devices. */
-  private static List<ReadingSource.Plan> planPartitions(WorkloadContext context) {
+  private List<ReadingSource.Plan> planPartitions(WorkloadContext context) {
     List<ReadingSource.Plan> plans = new ArrayList<>();
     double cumulativeShare = 0;
     long assignedCount = 0;
     for (int[] devices :
         groupDevicesByPartition(context.meterCount(), context.readingPartitionCount())) {
       int sensorCount = (int) Arrays.stream(devices).filter(device -> device < 0).count();
-      double sensorShare = SENSOR_TRAFFIC_SHARE * sensorCount / SENSOR_COUNT;
+      double sensorShare = getSensorShare() * sensorCount / SENSOR_COUNT;
       double meterShare =
-          (1 - SENSOR_TRAFFIC_SHARE) * (devices.length - sensorCount) / context.meterCount();
+          (1 - getSensorShare()) * (devices.length - sensorCount) / context.meterCount();
       double share = sensorShare + meterShare;
       cumulativeShare += share;
       long readingCount = Math.round(cumulativeShare * context.readingCount()) - assignedCount;
@@ -101,13 +113,13 @@ public class MeasuredLoad implements Workload {
     return plans;
   }
 
-  private static List<int[]> groupDevicesByPartition(int meterCount, int partitionCount) {
+  private List<int[]> groupDevicesByPartition(int meterCount, int partitionCount) {
     int[] partitions =
         IntStream.range(-SENSOR_COUNT, meterCount)
             .parallel()
             .map(
                 device ->
-                    RecordKey.fromId(ReadingSource.formatDeviceId(device))
+                    RecordKey.fromId(formatDeviceId(device))
                         .getPartition(partitionCount))
             .toArray();
     IntStream.Builder[] builders = new IntStream.Builder[partitionCount];

@@ -10,7 +10,6 @@ import gridcheck.workload.WorkloadContext;
 import gridcheck.workload.ZipfDistribution;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.function.LongToDoubleFunction;
 
 /**
  * One {@code readings} partition of the measured load: evenly spaced readings of randomly chosen
@@ -33,7 +32,7 @@ final class ReadingSource implements PartitionSource {
   private final Plan plan;
   private final ZipfDistribution feederSizes;
   private final String[] feederIds;
-  private final LongToDoubleFunction alertProbability;
+  private final MeasuredLoad load;
   private final SplittableRandom random;
   private final double phase;
   private final int[] feederByDevice;
@@ -48,8 +47,8 @@ final class ReadingSource implements PartitionSource {
       Plan plan,
       ZipfDistribution feederSizes,
       String[] feederIds,
-      LongToDoubleFunction alertProbability) {
-    this.alertProbability = alertProbability;
+      MeasuredLoad load) {
+    this.load = load;
     this.context = context;
     this.plan = plan;
     this.feederSizes = feederSizes;
@@ -62,10 +61,6 @@ final class ReadingSource implements PartitionSource {
     this.feederStates = new FeederSchedule.Event[context.feederCount()];
     this.nextEvent = schedule.getEvent(0);
     applyFeederEvents(context.startMs());
-  }
-
-  static String formatDeviceId(int device) {
-    return device < 0 ? Values.formatId('S', ~device, 8) : Values.formatId('M', device, 8);
   }
 
   @Override
@@ -85,7 +80,7 @@ final class ReadingSource implements PartitionSource {
     }
     int device = plan.devices()[deviceIndex];
     int feeder = feederByDevice[deviceIndex];
-    String meter = formatDeviceId(device);
+    String meter = load.formatDeviceId(device);
     byte[] value =
         Values.formatReading(
             meter,
@@ -124,7 +119,7 @@ final class ReadingSource implements PartitionSource {
 
   private int sampleVoltage(FeederSchedule.Event state, long timeMs) {
     boolean alert =
-        random.nextDouble() < alertProbability.applyAsDouble(timeMs - context.startMs());
+        random.nextDouble() < load.getAlertProbability(timeMs - context.startMs());
     int nominalMv = state.nominalMv();
     if (!state.closed()) {
       return alert ? random.nextInt(nominalMv / 2 + 1, nominalMv) : random.nextInt(5000);

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.join;
 
+import io.weir.api.io.Bytes;
 import io.weir.runtime.operator.KeyBatch;
 import io.weir.runtime.operator.KeyWords;
 import io.weir.state.StateKey;
@@ -7,7 +8,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of the latest lookup of each short key, which is emptied when it is full. The loads of a
+ * A cache of the latest lookup of each key, which is emptied when it is full. The loads of a
  * hit depend only on the hash, where a {@link VersionHistory} costs four dependent cache misses.
  */
 final class RecentLookups {
@@ -17,7 +18,12 @@ final class RecentLookups {
   private static final int MAX_ENTRY_COUNT = 16 * 1024;
   private static final int SLOTS_PER_ENTRY = 2;
 
-  /** Holds the complement, so that 0 is an empty slot and {@link KeyWords#UNPACKED} never hits. */
+  /** Bounds the heap of {@code longKeys}. */
+  static final int MAX_KEY_BYTES = 80;
+
+  /** Flipped in a stored high word, so that 0 is an empty slot. No packed key has this bit. */
+  private static final long USED_BIT = 0x80;
+
   private static final int HIGH_WORD = 1;
 
   private static final int FROM_TIME = 2;
@@ -28,6 +34,13 @@ final class RecentLookups {
   private final long[] words;
 
   private final @Nullable Object[] values;
+
+  /** The slot of each key of the current batch. */
+  private final int[] slots = new int[KeyBatch.MAX_SIZE];
+
+  /** For each slot, a key that its words do not identify. Allocated for the first such key. */
+  private byte @Nullable [][] longKeys;
+
   private int entryCount;
 
   /** Keeps the compiler from removing loads that only warm the cache. */
@@ -52,7 +65,11 @@ final class RecentLookups {
     }
     for (int index = 0; index < count; index++) {
       int slot = findSlot(hashes[index], keys.getLowWord(index), keys.getHighWord(index));
+      slots[index] = slot;
       results[index] = getValue(slot, times[index]);
+    }
+    if (longKeys != null) {
+      sum += verifyLongKeys(keys, longKeys, slots, results);
     }
     for (int index = 0; index < count; index++) {
       sum += results[index] instanceof String ? 1 : 0;
@@ -62,13 +79,15 @@ final class RecentLookups {
 
   /** Returns the value of {@code key} at {@code time}, or {@link #MISS}. */
   @Nullable Object findValue(StateKey key, long time) {
-    return getValue(findSlot(KeyWords.getLowWord(key), KeyWords.getHighWord(key)), time);
+    long highWord = KeyWords.getHighWord(key);
+    int slot = findSlot(KeyWords.getLowWord(key), highWord);
+    return highWord != KeyWords.UNPACKED || hasLongKey(slot, key) ? getValue(slot, time) : MISS;
   }
 
   void putValue(StateKey key, long fromTime, long untilTime, @Nullable Object value) {
     long lowWord = KeyWords.getLowWord(key);
     long highWord = KeyWords.getHighWord(key);
-    if (highWord == KeyWords.UNPACKED) {
+    if (key.length > MAX_KEY_BYTES) {
       return;
     }
     int slot = findSlot(lowWord, highWord);
@@ -76,6 +95,7 @@ final class RecentLookups {
       if (entryCount == values.length / SLOTS_PER_ENTRY) {
         Arrays.fill(words, 0);
         Arrays.fill(values, null);
+        longKeys = null;
         entryCount = 0;
         slot = findSlot(lowWord, highWord);
       }
@@ -83,16 +103,46 @@ final class RecentLookups {
     }
     int start = SLOT_WORDS * slot;
     words[start] = lowWord;
-    words[start + HIGH_WORD] = ~highWord;
+    words[start + HIGH_WORD] = highWord ^ USED_BIT;
     words[start + FROM_TIME] = fromTime;
     words[start + UNTIL_TIME] = untilTime;
     values[slot] = value;
+    if (highWord == KeyWords.UNPACKED && !hasLongKey(slot, key)) {
+      if (longKeys == null) {
+        longKeys = new byte[values.length][];
+      }
+      longKeys[slot] = Arrays.copyOfRange(key.array, key.offset, key.offset + key.length);
+    }
   }
 
   void removeKey(StateKey key) {
     int slot = findSlot(KeyWords.getLowWord(key), KeyWords.getHighWord(key));
     words[SLOT_WORDS * slot + UNTIL_TIME] = words[SLOT_WORDS * slot + FROM_TIME];
     values[slot] = null;
+  }
+
+  /** Turns the result for another key of the same hash into a miss. Returns a sum of its loads. */
+  private static long verifyLongKeys(
+      KeyBatch keys, byte[][] storedKeys, int[] slots, @Nullable Object[] results) {
+    long sum = 0;
+    for (int index = 0; index < keys.getCount(); index++) {
+      byte[] stored = storedKeys[slots[index]];
+      sum += stored == null || stored.length == 0 ? 0 : stored[stored.length - 1];
+    }
+    for (int index = 0; index < keys.getCount(); index++) {
+      byte[] stored = storedKeys[slots[index]];
+      if (stored != null && !keys.matchesKey(index, stored, 0, stored.length)) {
+        results[index] = MISS;
+      }
+    }
+    return sum;
+  }
+
+  private boolean hasLongKey(int slot, StateKey key) {
+    byte[] stored = longKeys == null ? null : longKeys[slot];
+    return stored != null
+        && stored.length == key.length
+        && Bytes.equalRanges(stored, 0, key.array, key.offset, key.length);
   }
 
   private @Nullable Object getValue(int slot, long time) {
@@ -111,7 +161,7 @@ final class RecentLookups {
     int mask = values.length - 1;
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       long storedWord = words[SLOT_WORDS * slot + HIGH_WORD];
-      if ((storedWord == ~highWord && words[SLOT_WORDS * slot] == lowWord) || storedWord == 0) {
+      if ((storedWord == (highWord ^ USED_BIT) && words[SLOT_WORDS * slot] == lowWord) || storedWord == 0) {
         return slot;
       }
     }

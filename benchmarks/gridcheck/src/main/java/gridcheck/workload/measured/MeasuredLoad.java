@@ -33,8 +33,7 @@ public class MeasuredLoad implements Workload {
     String[] feederIds = createFeederIds(context);
     return planPartitions(context).parallelStream()
         .<PartitionSource>map(
-            plan ->
-                new ReadingSource(context, plan, feederSizes, feederIds, this))
+            plan -> new ReadingSource(context, plan, feederSizes, feederIds, this))
         .toList();
   }
 
@@ -117,10 +116,7 @@ public class MeasuredLoad implements Workload {
     int[] partitions =
         IntStream.range(-SENSOR_COUNT, meterCount)
             .parallel()
-            .map(
-                device ->
-                    RecordKey.fromId(formatDeviceId(device))
-                        .getPartition(partitionCount))
+            .map(device -> RecordKey.fromId(formatDeviceId(device)).getPartition(partitionCount))
             .toArray();
     IntStream.Builder[] builders = new IntStream.Builder[partitionCount];
     Arrays.setAll(builders, _ -> IntStream.builder());

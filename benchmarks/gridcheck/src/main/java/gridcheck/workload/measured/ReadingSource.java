@@ -118,8 +118,7 @@ final class ReadingSource implements PartitionSource {
   }
 
   private int sampleVoltage(FeederSchedule.Event state, long timeMs) {
-    boolean alert =
-        random.nextDouble() < load.getAlertProbability(timeMs - context.startMs());
+    boolean alert = random.nextDouble() < load.getAlertProbability(timeMs - context.startMs());
     int nominalMv = state.nominalMv();
     if (!state.closed()) {
       return alert ? random.nextInt(nominalMv / 2 + 1, nominalMv) : random.nextInt(5000);

@@ -11,7 +11,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 
-/** Generates a {@link CompactDecoder} or a {@link NestedDecoder} as a sequence of calls of {@link CompactSteps}. */
+/**
+ * Generates a {@link CompactDecoder} or a {@link NestedDecoder} as a sequence of calls of {@link
+ * CompactSteps}.
+ */
 final class CompactCompiler {
   static final int ANY_WIDTH = -1;
 
@@ -83,17 +86,23 @@ final class CompactCompiler {
         "decodeObject",
         method -> {
           Variable reader = method.getParameter(0);
-          Operand paddingBytes = method.narrowToInt(method.createConstant(computePadding(general, order)));
-          method.emitGuard(method.createCall(JsonReader.class, "allowsCompactObject", reader, paddingBytes));
+          Operand paddingBytes =
+              method.narrowToInt(method.createConstant(computePadding(general, order)));
+          method.emitGuard(
+              method.createCall(JsonReader.class, "allowsCompactObject", reader, paddingBytes));
           var compiler =
               new CompactCompiler(
                   method,
-                  method.declareVariable(byte[].class, method.createCall(JsonReader.class, "getArray", reader)),
-                  method.declareVariable(int.class, method.createCall(JsonReader.class, "getPosition", reader)),
-                  method.declareVariable(int.class, method.createCall(JsonReader.class, "getEnd", reader)));
+                  method.declareVariable(
+                      byte[].class, method.createCall(JsonReader.class, "getArray", reader)),
+                  method.declareVariable(
+                      int.class, method.createCall(JsonReader.class, "getPosition", reader)),
+                  method.declareVariable(
+                      int.class, method.createCall(JsonReader.class, "getEnd", reader)));
           List<Integer> widths = Collections.nCopies(order.size(), ANY_WIDTH);
           Variable value =
-              method.declareVariable(Object.class, compiler.emitObject(general, order, widths, "checkLimit"));
+              method.declareVariable(
+                  Object.class, compiler.emitObject(general, order, widths, "checkLimit"));
           method.createCall(JsonReader.class, "setPosition", reader, compiler.position).emitCode();
           method.emitReturn(value);
         });

@@ -26,7 +26,9 @@ final class SpecializingDecoder implements Decoder<Object> {
   private volatile Specialization specialized;
 
   private record Specialization(
-      CompactDecoder compact, NestedDecoder nested, BiFunction<JsonReader, Object, Object> flexible) {}
+      CompactDecoder compact,
+      NestedDecoder nested,
+      BiFunction<JsonReader, Object, Object> flexible) {}
 
   SpecializingDecoder(Class<?> type, JsonNaming naming) {
     general = new RecordDecoder(type, naming);

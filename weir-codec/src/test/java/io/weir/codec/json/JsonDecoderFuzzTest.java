@@ -212,7 +212,8 @@ class JsonDecoderFuzzTest {
     int acceptedCount = 0;
     for (int iteration = 0; iteration < 50_000; iteration++) {
       byte[] valid =
-          formatWidths(IntStream.of(40, 40, 16, 9, 9).mapToObj(limit -> 1 + random.nextInt(limit)).toList());
+          formatWidths(
+              IntStream.of(40, 40, 16, 9, 9).mapToObj(limit -> 1 + random.nextInt(limit)).toList());
       byte[] object = random.nextBoolean() ? documents.mutateDocument(valid) : valid;
       byte[] array = Arrays.copyOf(object, object.length + random.nextInt(1000));
       Arrays.fill(array, object.length, array.length, (byte) "\"}1,".charAt(random.nextInt(4)));
@@ -222,7 +223,9 @@ class JsonDecoderFuzzTest {
       var expected = new JsonReader(array, 0, length);
       if (value != null) {
         acceptedCount++;
-        assertThat(value).as("iteration=%d", iteration).isEqualTo(general.readRecord(expected, null));
+        assertThat(value)
+            .as("iteration=%d", iteration)
+            .isEqualTo(general.readRecord(expected, null));
       }
       assertThat(reader.getMark()).as("iteration=%d", iteration).isEqualTo(expected.getMark());
     }
@@ -235,8 +238,12 @@ class JsonDecoderFuzzTest {
       String text =
           (random.nextBoolean() ? "-" : "")
               + (random.nextInt(4) == 0 ? "0" : drawDigits(1 + random.nextInt(17)))
-              + (random.nextInt(4) == 0 ? "" : "." + drawDigits(2 + random.nextInt(16)).substring(1))
-              + (random.nextInt(8) == 0 ? "eE".charAt(iteration % 2) + "" + random.nextInt(-30, 30) : "");
+              + (random.nextInt(4) == 0
+                  ? ""
+                  : "." + drawDigits(2 + random.nextInt(16)).substring(1))
+              + (random.nextInt(8) == 0
+                  ? "eE".charAt(iteration % 2) + "" + random.nextInt(-30, 30)
+                  : "");
       byte[] bytes = text.getBytes(UTF_8);
       assertThat(Double.doubleToRawLongBits(new JsonReader(bytes, 0, bytes.length).readDouble()))
           .as(text)

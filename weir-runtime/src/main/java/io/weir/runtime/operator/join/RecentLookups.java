@@ -8,8 +8,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of the latest lookup of each key, which is emptied when it is full. The loads of a
- * hit depend only on the hash, where a {@link VersionHistory} costs four dependent cache misses.
+ * A cache of the latest lookup of each key, which is emptied when it is full. The loads of a hit
+ * depend only on the hash, where a {@link VersionHistory} costs four dependent cache misses.
  */
 final class RecentLookups {
   /** The result of a lookup that the cache does not hold. */
@@ -161,7 +161,8 @@ final class RecentLookups {
     int mask = values.length - 1;
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       long storedWord = words[SLOT_WORDS * slot + HIGH_WORD];
-      if ((storedWord == (highWord ^ USED_BIT) && words[SLOT_WORDS * slot] == lowWord) || storedWord == 0) {
+      if ((storedWord == (highWord ^ USED_BIT) && words[SLOT_WORDS * slot] == lowWord)
+          || storedWord == 0) {
         return slot;
       }
     }

@@ -36,7 +36,9 @@ final class RecentLookupsTest {
       } else if (random.nextBoolean()) {
         lookups.putValue(encodeKey(key), TIME, TIME + 1, step);
         valueByKey.put(key, step);
-        assertThat(findValue(key)).isEqualTo(encodeKey(key).length <= RecentLookups.MAX_KEY_BYTES ? step : RecentLookups.MISS);
+        assertThat(findValue(key))
+            .isEqualTo(
+                encodeKey(key).length <= RecentLookups.MAX_KEY_BYTES ? step : RecentLookups.MISS);
       }
       assertThat(findValue(key))
           .as("step=%d", step)

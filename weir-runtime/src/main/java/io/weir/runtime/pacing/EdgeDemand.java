@@ -1,5 +1,7 @@
 package io.weir.runtime.pacing;
 
+import java.time.ZoneId;
+import io.weir.runtime.plan.WindowBounds;
 import io.weir.api.Windows;
 import io.weir.api.graph.Operation;
 import io.weir.runtime.plan.PhysicalGraph;
@@ -20,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param closeSchedules those of the nearest aligned windows
  */
 public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules) {
-  /** Windows close at the log times {@code phaseMillis + n * periodMillis}. */
-  public record CloseSchedule(long periodMillis, long phaseMillis) {
+  /** Each window has results when the log time is {@code delayMillis} past its end. */
+  public record CloseSchedule(WindowBounds bounds, long delayMillis) {
     private long findCloseAfter(long time) {
-      long sinceCloseMillis =
-          Math.floorMod(Math.floorMod(time, periodMillis) - phaseMillis, periodMillis);
-      return Times.addMillis(time, periodMillis - sinceCloseMillis);
+      if (time == Times.END) {
+        return Times.END;
+      }
+      long start = bounds.findFirstWindowStart(Times.subtractMillis(time, delayMillis));
+      return Times.addMillis(bounds.findWindowEnd(start), delayMillis);
     }
   }
 
@@ -46,10 +50,11 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
       if (windows != null) {
         long latenessMillis =
             graph.getInputProperties(edge.consumer(), edge.input().port()).latenessMillis();
-        schedules.add(createSchedule(windows, latenessMillis));
+        WindowBounds bounds = WindowBounds.createBounds(windows, ZoneId::getRules);
+        schedules.add(new CloseSchedule(bounds, latenessMillis));
         if (operation instanceof Operation.AggregateWindows<?, ?, ?> aggregate
             && aggregate.early() != null) {
-          schedules.add(createSchedule(windows, aggregate.early().delayMillis()));
+          schedules.add(new CloseSchedule(bounds, aggregate.early().delayMillis()));
         }
       } else if (!visitedVertices.get(edge.targetVertex())) {
         visitedVertices.set(edge.targetVertex());
@@ -59,13 +64,6 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
       }
     }
     return new EdgeDemand(needsMarker, schedules);
-  }
-
-  /** The current offset of every time zone is a multiple of 15 minutes. */
-  private static CloseSchedule createSchedule(Windows.Aligned windows, long delayMillis) {
-    return windows instanceof Windows.Fixed fixed
-        ? new CloseSchedule(fixed.slideMillis(), Times.addMillis(fixed.sizeMillis(), delayMillis))
-        : new CloseSchedule(Duration.ofMinutes(15).toMillis(), delayMillis);
   }
 
   /** Returns the first log time after {@code time} that closes a window, or {@link Times#END}. */

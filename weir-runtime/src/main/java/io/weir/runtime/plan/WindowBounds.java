@@ -1,5 +1,8 @@
 package io.weir.runtime.plan;
 
+import java.util.function.Function;
+import java.time.zone.ZoneRules;
+import java.time.ZoneId;
 import io.weir.api.Windows;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.record.Times;
@@ -8,11 +11,16 @@ import io.weir.runtime.record.Times;
 public sealed interface WindowBounds permits WindowBounds.Fixed, CalendarBounds {
   /** Returns the bounds of {@code windows}, which the head of {@code vertex} computes. */
   static WindowBounds createBounds(Windows.Aligned windows, JobPlan.Vertex vertex) {
+    return createBounds(windows, _ -> PlannedZoneRules.readRules(vertex));
+  }
+
+  /** Results may depend only on the rules in the plan. */
+  static WindowBounds createBounds(Windows.Aligned windows, Function<ZoneId, ZoneRules> rulesFunction) {
     return switch (windows) {
       case Windows.Fixed fixed ->
           new Fixed(fixed.sizeMillis(), fixed.slideMillis(), fixed.paneMillis());
       case Windows.Calendar calendar ->
-          new CalendarBounds(calendar.unit(), PlannedZoneRules.readRules(vertex));
+          new CalendarBounds(calendar.unit(), rulesFunction.apply(calendar.zone()));
     };
   }
 

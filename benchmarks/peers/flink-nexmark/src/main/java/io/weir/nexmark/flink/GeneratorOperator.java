@@ -2,6 +2,7 @@ package io.weir.nexmark.flink;
 
 import io.weir.nexmark.model.Event;
 import io.weir.nexmark.model.Generator;
+import io.weir.nexmark.model.Metering;
 import io.weir.nexmark.model.Query;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
@@ -17,10 +18,14 @@ final class GeneratorOperator extends AbstractStreamOperator<Event>
   private static final long serialVersionUID = 1;
   private static final long WATERMARK_INTERVAL_MILLIS = 200;
 
+  private final Query query;
   private final long endOffset;
-  private long watermark;
 
-  GeneratorOperator(long endOffset) {
+  /** The timestamp of the event before the last watermark. */
+  private long watermarkTimestamp;
+
+  GeneratorOperator(Query query, long endOffset) {
+    this.query = query;
     this.endOffset = endOffset;
   }
 
@@ -34,11 +39,11 @@ final class GeneratorOperator extends AbstractStreamOperator<Event>
     for (int index = 0; index < Generator.BLOCK_SIZE; index++) {
       Event event = Generator.createEvent(partition, startOffset + index);
       timestamp = event.getTimestamp();
-      output.collect(record.replace(event, timestamp));
+      output.collect(record.replace(event, query.isStandard() ? timestamp : Metering.computeEventTime(query, event)));
     }
-    long newWatermark = timestamp - Query.LATENESS.toMillis() - 1;
-    if (newWatermark >= watermark + WATERMARK_INTERVAL_MILLIS) {
-      watermark = newWatermark;
+    if (timestamp >= watermarkTimestamp + WATERMARK_INTERVAL_MILLIS) {
+      watermarkTimestamp = timestamp;
+      long watermark = Metering.computeLogTime(query, timestamp) - Metering.getLateness(query).toMillis() - 1;
       output.emitWatermark(new Watermark(watermark));
     }
   }

@@ -1,8 +1,8 @@
 package io.weir.nexmark.flink;
 
-import org.apache.flink.connector.kafka.sink.KafkaRecordSerializationSchema;
 import io.weir.nexmark.model.Event;
 import io.weir.nexmark.model.Generator;
+import io.weir.nexmark.model.Metering;
 import io.weir.nexmark.model.Query;
 import io.weir.nexmark.model.Result;
 import io.weir.nexmark.model.Topics;
@@ -11,6 +11,7 @@ import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.configuration.GlobalConfiguration;
 import org.apache.flink.connector.base.DeliveryGuarantee;
+import org.apache.flink.connector.kafka.sink.KafkaRecordSerializationSchema;
 import org.apache.flink.connector.kafka.sink.KafkaSink;
 import org.apache.flink.connector.kafka.sink.TransactionNamingStrategy;
 import org.apache.flink.connector.kafka.source.KafkaSource;
@@ -40,21 +41,21 @@ public final class NexmarkJob {
 
   private void submitJob() throws Exception {
     Query query = Query.valueOf(parameters.getRequired("query").toUpperCase(Locale.ROOT));
-    writeResults(new Queries(usesKafka ? readTopic() : generateEvents()).addQuery(query));
+    writeResults(new Queries(usesKafka ? readTopic(query) : generateEvents(query)).addQuery(query));
     environment.executeAsync(parameters.getRequired("name"));
   }
 
-  private DataStream<Event> generateEvents() {
+  private DataStream<Event> generateEvents(Query query) {
     long eventCount = parameters.getLong("events");
     return environment
         .fromSequence(0, eventCount / Generator.BLOCK_SIZE - 1)
         .transform(
             "generate",
             RecordTypes.defineChainedType(Event.class),
-            new GeneratorOperator(Generator.computeEndOffset(eventCount)));
+            new GeneratorOperator(query, Generator.computeEndOffset(eventCount)));
   }
 
-  private DataStream<Event> readTopic() {
+  private DataStream<Event> readTopic(Query query) {
     KafkaSource<Event> source =
         KafkaSource.<Event>builder()
             .setBootstrapServers(parameters.getRequired("bootstrap-servers"))
@@ -71,8 +72,8 @@ public final class NexmarkJob {
             .build();
     return environment.fromSource(
         source,
-        WatermarkStrategy.<Event>forBoundedOutOfOrderness(Query.LATENESS)
-            .withTimestampAssigner((event, timestamp) -> event.getTimestamp()),
+        WatermarkStrategy.<Event>forBoundedOutOfOrderness(Metering.getLateness(query))
+            .withTimestampAssigner((event, timestamp) -> query.isStandard() ? event.getTimestamp() : Metering.computeEventTime(query, event)),
         "events");
   }
 

@@ -1,6 +1,5 @@
 package io.weir.nexmark.flink;
 
-import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import io.weir.nexmark.model.Bid;
 import io.weir.nexmark.model.Event;
 import io.weir.nexmark.model.Projections.Listing;
@@ -12,6 +11,7 @@ import io.weir.nexmark.model.Projections.Sale;
 import io.weir.nexmark.model.Projections.Seller;
 import io.weir.nexmark.model.Query;
 import io.weir.nexmark.model.Result;
+import io.weir.nexmark.model.Result.AuctionBidder;
 import io.weir.nexmark.model.Result.HotItem;
 import java.time.Duration;
 import org.apache.flink.api.common.functions.FlatMapFunction;
@@ -19,11 +19,15 @@ import org.apache.flink.api.common.functions.JoinFunction;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.DataStreamUtils;
+import org.apache.flink.streaming.api.functions.windowing.ProcessWindowFunction;
 import org.apache.flink.streaming.api.functions.windowing.WindowFunction;
 import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
 import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
+import org.apache.flink.streaming.api.windowing.triggers.EventTimeTrigger;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
+import org.apache.flink.util.Collector;
 
 /** The queries on Flink's DataStream API. */
 final class Queries {
@@ -51,7 +55,36 @@ final class Queries {
       case Q7 -> findHighest(selectBids(), Query.WINDOW_SIZE, (left, right) -> Bid.BY_PRICE.compare(left, right));
       case Q8 -> findNewSellers();
       case Q11 -> countSessionBids();
+      case DAYS -> countBids(Duration.ofHours(1), new CalendarDays(), false);
+      case HOURS24 -> countBids(Duration.ofDays(1), TumblingEventTimeWindows.of(Duration.ofDays(1)), false);
+      case EARLY, FINAL ->
+          countBids(Query.WINDOW_SIZE, TumblingEventTimeWindows.of(Query.WINDOW_SIZE), query == Query.EARLY);
+      case EXPIRING, MAP ->
+          selectBids()
+              .map(bid -> new AuctionBidder(bid.auction(), bid.bidder()), RecordTypes.AUCTION_BIDDER)
+              .keyBy(AuctionBidder::auction, Types.LONG)
+              .process(new FirstBids(query == Query.EXPIRING), RESULT);
     };
+  }
+
+  private DataStream<Result> countBids(Duration paneSize, WindowAssigner<Object, TimeWindow> windows, boolean early) {
+    return selectBids()
+        .transform("local-totals", RecordTypes.TOTALS, new LocalTotals<>(paneSize.toMillis(), Bid::auction, bid -> 0))
+        .keyBy(Totals::key, Types.LONG)
+        .window(windows)
+        .trigger(early ? new EarlyTrigger() : EventTimeTrigger.create())
+        .reduce(Totals::addTotals, new CountFunction(), RESULT);
+  }
+
+  private static final class CountFunction extends ProcessWindowFunction<Totals, Result, Long, TimeWindow> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void process(Long auction, Context context, Iterable<Totals> values, Collector<Result> output) {
+      TimeWindow window = context.window();
+      boolean isFinal = context.currentWatermark() >= window.maxTimestamp();
+      output.collect(new Result.BidCount(auction, window.getStart(), values.iterator().next().count(), isFinal));
+    }
   }
 
   private <T> DataStream<T> selectEvents(TypeInformation<T> type, FlatMapFunction<Event, T> function) {

@@ -7,6 +7,7 @@ import io.weir.nexmark.model.Projections.OpenAuction;
 import io.weir.nexmark.model.Projections.PersonName;
 import io.weir.nexmark.model.Projections.Reserve;
 import io.weir.nexmark.model.Projections.Seller;
+import io.weir.nexmark.model.Result.AuctionBidder;
 import io.weir.nexmark.model.Result.HotItem;
 import java.io.IOException;
 import java.util.HashMap;
@@ -78,6 +79,12 @@ final class RecordTypes {
           Reserve.class,
           (reserve, output) -> writeLongs(output, reserve.seller(), reserve.reserve()),
           input -> new Reserve(input.readLong(), input.readLong()));
+
+  static final TypeInformation<AuctionBidder> AUCTION_BIDDER =
+      defineType(
+          AuctionBidder.class,
+          (pair, output) -> writeLongs(output, pair.auction(), pair.bidder()),
+          input -> new AuctionBidder(input.readLong(), input.readLong()));
 
   static final TypeInformation<HotItem> HOT_ITEM =
       defineType(

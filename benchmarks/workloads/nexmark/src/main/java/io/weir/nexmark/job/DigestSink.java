@@ -25,8 +25,10 @@ import java.util.List;
  */
 final class DigestSink implements Sink<Result> {
   private final Path directory;
+  private final boolean keyed;
 
-  DigestSink(Path directory) {
+  DigestSink(Path directory, boolean keyed) {
+    this.keyed = keyed;
     this.directory = directory;
   }
 
@@ -35,10 +37,10 @@ final class DigestSink implements Sink<Result> {
     return Generator.PARTITION_COUNT;
   }
 
-  /** A digest does not depend on the order of the results. */
+  /** A digest does not depend on the order of the results, but early ones need a key. */
   @Override
   public boolean isKeyed() {
-    return false;
+    return keyed;
   }
 
   @Override
@@ -50,7 +52,7 @@ final class DigestSink implements Sink<Result> {
   public SinkEncoder<Result> createEncoder() {
     return (result, output) -> {
       output.writeLong(result.computeHash());
-      return 0;
+      return keyed ? Long.hashCode(result.selectKey()) : 0;
     };
   }
 

@@ -1,5 +1,6 @@
 package io.weir.nexmark.job;
 
+import io.weir.nexmark.model.Metering;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
@@ -37,12 +38,12 @@ public final class NexmarkJob implements Job {
     Sink<Result> sink =
         usesKafka
             ? createKafkaSink(parameters, query)
-            : new DigestSink(Path.of(parameters.getString("output-directory")));
+            : new DigestSink(Path.of(parameters.getString("output-directory")), query == Query.EARLY || query == Query.FINAL);
     DataStream<Event> events =
         graph.readFrom(
             "events",
             source,
-            EventTime.withBoundedDisorder(Event::getTimestamp, Query.LATENESS)
+            EventTime.<Event>withBoundedDisorder(query.isStandard() ? Event::getTimestamp : event -> Metering.computeEventTime(query, event), Metering.getLateness(query))
                 .withFixedPartitions());
     new Queries(events).addQuery(query).writeTo("results", sink);
   }

@@ -1,5 +1,13 @@
 package io.weir.nexmark.job;
 
+import io.weir.api.state.MapState;
+import io.weir.api.state.MapSpec;
+import io.weir.api.function.WindowFunction;
+import io.weir.api.AggregatedStream;
+import java.time.Duration;
+import io.weir.nexmark.model.Result.AuctionBidder;
+import io.weir.nexmark.model.Result.BidCount;
+import io.weir.nexmark.model.Metering;
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
 import io.weir.api.Windows;
@@ -27,6 +35,7 @@ import io.weir.nexmark.model.Result.NewSeller;
 final class Queries {
   private static final Windows TUMBLING = Windows.tumbling(Query.WINDOW_SIZE);
   private static final Windows SLIDING = Windows.sliding(Query.WINDOW_SIZE, Query.WINDOW_SLIDE);
+  private static final MapSpec<Long, Boolean> BIDDERS = new MapSpec<>("bidders", Long.class, Boolean.class);
 
   private final DataStream<Event> events;
 
@@ -48,7 +57,46 @@ final class Queries {
       case Q7 -> findHighestBids();
       case Q8 -> findNewSellers();
       case Q11 -> countSessionBids();
+      case DAYS -> countFinalBids(Windows.calendarDays(Metering.ZONE));
+      case HOURS24 -> countFinalBids(Windows.tumbling(Duration.ofDays(1)));
+      case EARLY ->
+          countBids(TUMBLING)
+              .processWithEarlyResults(
+                  "count", BidCount.class, Metering.EARLY_DELAY, createCounter(false), createCounter(true));
+      case FINAL -> countFinalBids(TUMBLING);
+      case EXPIRING -> findFirstBids(BIDDERS.withTimeToLive(Metering.TIME_TO_LIVE));
+      case MAP -> findFirstBids(BIDDERS);
     };
+  }
+
+  private AggregatedStream<Long, Long> countBids(Windows windows) {
+    return selectBids().keyBy(Long.class, Bid::auction).window(windows).aggregate(Aggregation.count());
+  }
+
+  private DataStream<BidCount> countFinalBids(Windows windows) {
+    return countBids(windows).process("count", BidCount.class, createCounter(true));
+  }
+
+  private static WindowFunction<Long, Long, BidCount> createCounter(boolean isFinal) {
+    return (window, count, context) ->
+        context.emit(new BidCount(context.getKey(), window.start(), count, isFinal));
+  }
+
+  private DataStream<AuctionBidder> findFirstBids(MapSpec<Long, Boolean> spec) {
+    return selectBids()
+        .map(AuctionBidder.class, bid -> new AuctionBidder(bid.auction(), bid.bidder()))
+        .keyBy(Long.class, AuctionBidder::auction)
+        .process(
+            "deduplicate",
+            AuctionBidder.class,
+            (pair, context) -> {
+              MapState<Long, Boolean> bidders = context.getState(spec);
+              if (bidders.get(pair.bidder()) == null) {
+                bidders.put(pair.bidder(), true);
+                context.emit(pair);
+              }
+            },
+            spec);
   }
 
   private DataStream<Bid> selectBids() {

@@ -9,6 +9,9 @@ import java.nio.file.Path;
 public final class Digest {
   public static final String FILE_SUFFIX = ".digest";
 
+  /** The hash of an early result, which depends on the arrival order and so is not counted. */
+  static final long OMITTED_HASH = 0;
+
   private long resultCount;
   private long hashSum;
 
@@ -33,7 +36,7 @@ public final class Digest {
   }
 
   public void addHash(long hash) {
-    resultCount++;
+    resultCount += hash == OMITTED_HASH ? 0 : 1;
     hashSum += hash;
   }
 

@@ -13,7 +13,15 @@ public enum Query {
   Q5(Result.HotItem.class),
   Q7(Bid.class),
   Q8(Result.NewSeller.class),
-  Q11(Result.BidSession.class);
+  Q11(Result.BidSession.class),
+
+  // See Metering. The second query of each pair is the first without its feature.
+  DAYS(Result.BidCount.class),
+  HOURS24(Result.BidCount.class),
+  EARLY(Result.BidCount.class),
+  FINAL(Result.BidCount.class),
+  EXPIRING(Result.AuctionBidder.class),
+  MAP(Result.AuctionBidder.class);
 
   public static final Duration LATENESS = Duration.ofSeconds(4);
   public static final Duration WINDOW_SIZE = Duration.ofSeconds(10);
@@ -27,6 +35,11 @@ public enum Query {
 
   <R extends Record & Result> Query(Class<R> resultType) {
     this.resultType = resultType;
+  }
+
+  /** Returns true for the queries of the Nexmark benchmark itself. */
+  public boolean isStandard() {
+    return compareTo(Q11) <= 0;
   }
 
   /** Returns a record class that implements {@link Result}. */

@@ -81,6 +81,32 @@ public interface Result {
     }
   }
 
+  /** The bids of an auction and window. */
+  record BidCount(long auction, long windowStart, long bidCount, boolean isFinal) implements Result {
+    @Override
+    public long selectKey() {
+      return auction;
+    }
+
+    @Override
+    public long computeHash() {
+      return isFinal ? Hashes.combineFields(auction, windowStart, bidCount, 0) : Digest.OMITTED_HASH;
+    }
+  }
+
+  /** A bidder of an auction. */
+  record AuctionBidder(long auction, long bidder) implements Result {
+    @Override
+    public long selectKey() {
+      return auction;
+    }
+
+    @Override
+    public long computeHash() {
+      return Hashes.combineFields(auction, bidder, 0, 0);
+    }
+  }
+
   /** The result of query 11. */
   record BidSession(long bidder, long bidCount, long start, long end) implements Result {
     @Override

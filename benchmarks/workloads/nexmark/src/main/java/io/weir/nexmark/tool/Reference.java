@@ -1,5 +1,13 @@
 package io.weir.nexmark.tool;
 
+import java.util.function.LongUnaryOperator;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.HashSet;
+import java.time.LocalDate;
+import java.time.Instant;
+import java.time.Duration;
+import io.weir.nexmark.model.Metering;
 import io.weir.nexmark.model.Bid;
 import io.weir.nexmark.model.Digest;
 import io.weir.nexmark.model.Event;
@@ -50,7 +58,48 @@ public final class Reference {
       case Q7 -> addHighestBids();
       case Q8 -> forEachAuction(this::addNewSeller);
       case Q11 -> addSessions();
+      case DAYS -> addBidCounts(query, Reference::findDayStart);
+      case HOURS24 -> addBidCounts(query, time -> time - time % Duration.ofDays(1).toMillis());
+      case EARLY, FINAL -> addBidCounts(query, time -> time - time % SIZE_MILLIS);
+      case EXPIRING, MAP -> addFirstBids();
     }
+  }
+
+  private static long findDayStart(long time) {
+    LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(time), Metering.ZONE);
+    return date.atStartOfDay(Metering.ZONE).toInstant().toEpochMilli();
+  }
+
+  private void addBidCounts(Query query, LongUnaryOperator findStart) {
+    var countsByStart = new HashMap<Long, int[]>();
+    int idCount = countIds(Generator.AUCTIONS_PER_BLOCK);
+    forEachBid(
+        bid -> {
+          long start = findStart.applyAsLong(Metering.computeBidTime(query, bid));
+          countsByStart.computeIfAbsent(start, _ -> new int[idCount])[(int) bid.auction()]++;
+        });
+    countsByStart.forEach(
+        (start, counts) -> {
+          for (int auction = 0; auction < idCount; auction++) {
+            if (counts[auction] > 0) {
+              digest.addResult(new Result.BidCount(auction, start, counts[auction], true));
+            }
+          }
+        });
+  }
+
+  /** An auction gets bids for a few milliseconds, so only the recent ones need their bidders. */
+  private void addFirstBids() {
+    var biddersByAuction = new TreeMap<Long, Set<Long>>();
+    forEachBid(
+        bid -> {
+          if (biddersByAuction.computeIfAbsent(bid.auction(), _ -> new HashSet<>()).add(bid.bidder())) {
+            digest.addResult(new Result.AuctionBidder(bid.auction(), bid.bidder()));
+          }
+          if (biddersByAuction.size() > 1000) {
+            biddersByAuction.pollFirstEntry();
+          }
+        });
   }
 
   private void addAuctionPrice(Bid bid) {

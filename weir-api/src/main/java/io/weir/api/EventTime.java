@@ -134,12 +134,7 @@ public record EventTime<T>(
    * records are late then depends on timing.
    */
   public EventTime<T> withIdleTimeout(Duration timeout) {
-    return new EventTime<>(
-        kind,
-        timestampFunction,
-        latenessMillis,
-        maxSkewMillis,
-        timeout.toMillis(),
+    return withOptions(timeout.toMillis(),
         fixedPartitions,
         maxJumpMillis,
         tombstonesAsHeartbeats,
@@ -152,12 +147,7 @@ public record EventTime<T>(
    * log time that starts at the source's at its discovery.
    */
   public EventTime<T> withFixedPartitions() {
-    return new EventTime<>(
-        kind,
-        timestampFunction,
-        latenessMillis,
-        maxSkewMillis,
-        idleTimeoutMillis,
+    return withOptions(idleTimeoutMillis,
         true,
         maxJumpMillis,
         tombstonesAsHeartbeats,
@@ -174,12 +164,7 @@ public record EventTime<T>(
     if (maxJump.toMillis() < 1) {
       throw new IllegalArgumentException("maxJump=" + maxJump + " is below 1 ms");
     }
-    return new EventTime<>(
-        kind,
-        timestampFunction,
-        latenessMillis,
-        maxSkewMillis,
-        idleTimeoutMillis,
+    return withOptions(idleTimeoutMillis,
         fixedPartitions,
         maxJump.toMillis(),
         tombstonesAsHeartbeats,
@@ -198,12 +183,7 @@ public record EventTime<T>(
    * a reject.
    */
   public EventTime<T> withTombstonesAsHeartbeats() {
-    return new EventTime<>(
-        kind,
-        timestampFunction,
-        latenessMillis,
-        maxSkewMillis,
-        idleTimeoutMillis,
+    return withOptions(idleTimeoutMillis,
         fixedPartitions,
         maxJumpMillis,
         true,
@@ -216,15 +196,15 @@ public record EventTime<T>(
    * still use its timestamp. {@link #ofLogTime} needs no such declaration.
    */
   public EventTime<T> withVersionsAtLogTime() {
-    return new EventTime<>(
-        kind,
-        timestampFunction,
-        latenessMillis,
-        maxSkewMillis,
-        idleTimeoutMillis,
+    return withOptions(idleTimeoutMillis,
         fixedPartitions,
         maxJumpMillis,
         tombstonesAsHeartbeats,
         true);
+  }
+
+  private EventTime<T> withOptions(
+      long idleMillis, boolean fixed, long jumpMillis, boolean heartbeats, boolean atLogTime) {
+    return new EventTime<>(kind, timestampFunction, latenessMillis, maxSkewMillis, idleMillis, fixed, jumpMillis, heartbeats, atLogTime);
   }
 }

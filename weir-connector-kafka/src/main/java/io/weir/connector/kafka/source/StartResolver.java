@@ -105,7 +105,7 @@ public final class StartResolver {
     long time =
         timeFunction == null
             ? searchMaxTimestamp(skippingOffsets)
-            : scanMaxTime(skippingOffsets, timeFunction);
+            : scanMaxTime(skippingOffsets, timeFunction, false);
     long firstTime =
         readMaxFirstTime(
             truncatedPartitions,
@@ -193,52 +193,31 @@ public final class StartResolver {
     return reachedTimestamp < 0 ? NO_TIME : reachedTimestamp;
   }
 
-  /** No index has the times in the values, and any one record can be ahead of all later ones. */
-  private long scanMaxTime(
-      Map<Integer, Long> endOffsets, ToLongBiFunction<Integer, Record> timeFunction)
-      throws IOException {
-    var maxTime = new LongAccumulator(Math::max, NO_TIME);
-    boolean complete =
-        scanTimes(
-            endOffsets,
-            timeFunction,
-            time -> {
-              maxTime.accumulate(time);
-              return true;
-            });
-    return complete ? maxTime.get() : UNKNOWN_TIME;
-  }
-
   /** Returns the largest time that one of the {@code truncatedPartitions} starts with. */
   private long readMaxFirstTime(
       Set<Integer> truncatedPartitions, ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
     var endOffsets = new HashMap<>(stableOffsets);
     endOffsets.keySet().retainAll(truncatedPartitions);
-    var maxTime = new LongAccumulator(Math::max, NO_TIME);
-    boolean complete =
-        scanTimes(
-            endOffsets,
-            timeFunction,
-            time -> {
-              maxTime.accumulate(time);
-              return false;
-            });
-    return complete ? maxTime.get() : UNKNOWN_TIME;
+    return scanMaxTime(endOffsets, timeFunction, true);
   }
 
   /**
-   * Passes each partition's times, from its log start to {@code endOffsets}, until {@code visitor}
-   * returns false. Returns false if it has stopped at {@link #MAX_SCANNED_BYTES}.
+   * Returns the largest time from each partition's log start to {@code endOffsets}, or {@code
+   * UNKNOWN_TIME} if it has stopped at {@link #MAX_SCANNED_BYTES}. No index has the times in the
+   * values, and any one record can be ahead of all later ones.
+   *
+   * @param firstOnly true to read each partition only up to its first time
    */
-  private boolean scanTimes(
+  private long scanMaxTime(
       Map<Integer, Long> endOffsets,
       ToLongBiFunction<Integer, Record> timeFunction,
-      LongPredicate visitor)
+      boolean firstOnly)
       throws IOException {
     var startOffsets = new HashMap<>(logStartOffsets);
     startOffsets.keySet().retainAll(endOffsets.keySet());
     var byteCount = new AtomicLong();
+    var maxTime = new LongAccumulator(Math::max, NO_TIME);
     scanner.scanBatches(
         startOffsets,
         endOffsets,
@@ -252,14 +231,15 @@ public final class StartResolver {
                     && record.offset() >= getOffset(startOffsets, partition)
                     && record.offset() < getOffset(endOffsets, partition);
             long time = included ? timeFunction.applyAsLong(partition, record) : NO_TIME;
-            if (time != NO_TIME && !visitor.test(time)) {
+            maxTime.accumulate(time);
+            if (firstOnly && time != NO_TIME) {
               return false;
             }
           }
           byteCount.addAndGet(batch.sizeInBytes());
           return true;
         });
-    return byteCount.get() <= MAX_SCANNED_BYTES;
+    return byteCount.get() <= MAX_SCANNED_BYTES ? maxTime.get() : UNKNOWN_TIME;
   }
 
   private static long getOffset(Map<Integer, Long> offsets, int partition) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -47,10 +48,12 @@ final class CutoverTest {
 
       Instant rewindTime = FIRST_TIME.plusMillis(12_500);
       String command = "job rewind grid --to-time " + rewindTime;
-      TestCluster.Result refusal = cluster.runWeir(command);
-      assertThat(refusal.exitCode()).isNotZero();
-      assertThat(refusal.output())
-          .contains("sinks=[alerts, rejects, windows]", "--allow-dropped-state=join,score");
+      for (String option : List.of(" --dry-run", "")) {
+        TestCluster.Result refusal = cluster.runWeir(command + option);
+        assertThat(refusal.exitCode()).isNotZero();
+        assertThat(refusal.output())
+            .contains("sinks=[alerts, rejects, windows]", "--allow-dropped-state=join,score");
+      }
       saveCutover(cluster, rewindTime);
       cluster.runWeir(command + " --allow-dropped-state=join,score").requireSuccess();
       assertThat(killWorkerAndVerify(cluster, "worker-2")).isGreaterThan(windowCount);

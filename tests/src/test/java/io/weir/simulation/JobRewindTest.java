@@ -8,8 +8,8 @@ import io.weir.api.Windows;
 import io.weir.api.connector.StartPosition;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.update.RewindResult;
 import io.weir.protocol.job.JobSpec;
-import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.ScriptedLog.Item;
@@ -74,8 +74,10 @@ final class JobRewindTest {
     int startIndex = 1 + scenario.queue.random.nextInt(10);
     assertThat(rewindJob(startIndex, Map.of(), false).exceptionNow())
         .hasMessageContaining("--allow-dropped-state=count,join");
-    var preview = (PlannedJob) ((Optional<?>) rewindJob(startIndex, Map.of(), true).join()).get();
-    assertThat(String.join("\n", preview.notices()))
+    RewindResult preview = previewRewind(startIndex, Map.of());
+    assertThat(preview.refusal()).contains("--allow-dropped-state=count,join");
+    assertThat(previewRewind(startIndex, DROP_STATE).refusal()).isNull();
+    assertThat(String.join("\n", preview.planned().notices()))
         .contains(
             (items.size() - startIndex) + " offsets before the end of its 2 partitions",
             "source versions reads each partition from its earliest offset",
@@ -125,6 +127,7 @@ final class JobRewindTest {
     appendItems(6);
     items.subList(readCount, items.size()).forEach(item -> expectedIds.add(item.id()));
 
+    assertThat(previewRewind(readCount + 3, DROP_STATE).refusal()).contains("readings:forward");
     assertThat(rewindJob(readCount + 3, DROP_STATE, false).exceptionNow())
         .hasMessageContaining("--allow-partial-results=readings:forward");
     checkOutput();
@@ -136,6 +139,17 @@ final class JobRewindTest {
 
     expectOutputFrom(readCount + 3);
     checkOutput();
+  }
+
+  @SeededTest(seedCount = 2)
+  void predictsThatAStoppedJobWouldPassUnreadRecords(long seed) {
+    startJob(seed);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    int readCount = items.size();
+    appendItems(6);
+
+    assertThat(previewRewind(readCount, DROP_STATE).refusal()).isNull();
+    assertThat(previewRewind(readCount + 3, DROP_STATE).refusal()).contains("readings:forward");
   }
 
   /** The standby of the small region has prepared the plan that the rewind replaces. */
@@ -170,6 +184,8 @@ final class JobRewindTest {
     var repair = new Repair(0, Repair.Action.SET_POSITION, "versions", 0, 1L, null);
     assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
 
+    assertThat(rewindJob(5, DROP_STATE, true).exceptionNow())
+        .hasMessageContaining("pending repair");
     assertThat(rewindJob(5, DROP_STATE, false).exceptionNow())
         .hasMessageContaining("pending repair");
     assertThat(updateJob(Map.of())).isCompleted();
@@ -369,6 +385,10 @@ final class JobRewindTest {
 
   private CompletableFuture<?> updateJob(Map<String, String> overrides) {
     return scenario.updateJob(addParameters(overrides));
+  }
+
+  private RewindResult previewRewind(int startIndex, Map<String, String> overrides) {
+    return (RewindResult) ((Optional<?>) rewindJob(startIndex, overrides, true).join()).get();
   }
 
   private CompletableFuture<?> rewindJob(

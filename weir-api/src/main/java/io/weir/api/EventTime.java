@@ -134,7 +134,8 @@ public record EventTime<T>(
    * records are late then depends on timing.
    */
   public EventTime<T> withIdleTimeout(Duration timeout) {
-    return withOptions(timeout.toMillis(),
+    return withOptions(
+        timeout.toMillis(),
         fixedPartitions,
         maxJumpMillis,
         tombstonesAsHeartbeats,
@@ -147,11 +148,8 @@ public record EventTime<T>(
    * log time that starts at the source's at its discovery.
    */
   public EventTime<T> withFixedPartitions() {
-    return withOptions(idleTimeoutMillis,
-        true,
-        maxJumpMillis,
-        tombstonesAsHeartbeats,
-        versionsAtLogTime);
+    return withOptions(
+        idleTimeoutMillis, true, maxJumpMillis, tombstonesAsHeartbeats, versionsAtLogTime);
   }
 
   /**
@@ -164,7 +162,8 @@ public record EventTime<T>(
     if (maxJump.toMillis() < 1) {
       throw new IllegalArgumentException("maxJump=" + maxJump + " is below 1 ms");
     }
-    return withOptions(idleTimeoutMillis,
+    return withOptions(
+        idleTimeoutMillis,
         fixedPartitions,
         maxJump.toMillis(),
         tombstonesAsHeartbeats,
@@ -183,11 +182,7 @@ public record EventTime<T>(
    * a reject.
    */
   public EventTime<T> withTombstonesAsHeartbeats() {
-    return withOptions(idleTimeoutMillis,
-        fixedPartitions,
-        maxJumpMillis,
-        true,
-        versionsAtLogTime);
+    return withOptions(idleTimeoutMillis, fixedPartitions, maxJumpMillis, true, versionsAtLogTime);
   }
 
   /**
@@ -196,15 +191,21 @@ public record EventTime<T>(
    * still use its timestamp. {@link #ofLogTime} needs no such declaration.
    */
   public EventTime<T> withVersionsAtLogTime() {
-    return withOptions(idleTimeoutMillis,
-        fixedPartitions,
-        maxJumpMillis,
-        tombstonesAsHeartbeats,
-        true);
+    return withOptions(
+        idleTimeoutMillis, fixedPartitions, maxJumpMillis, tombstonesAsHeartbeats, true);
   }
 
   private EventTime<T> withOptions(
       long idleMillis, boolean fixed, long jumpMillis, boolean heartbeats, boolean atLogTime) {
-    return new EventTime<>(kind, timestampFunction, latenessMillis, maxSkewMillis, idleMillis, fixed, jumpMillis, heartbeats, atLogTime);
+    return new EventTime<>(
+        kind,
+        timestampFunction,
+        latenessMillis,
+        maxSkewMillis,
+        idleMillis,
+        fixed,
+        jumpMillis,
+        heartbeats,
+        atLogTime);
   }
 }

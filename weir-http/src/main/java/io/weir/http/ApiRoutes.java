@@ -8,6 +8,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.update.RewindResult;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -245,14 +247,21 @@ final class ApiRoutes {
     JobRequest update = request.toUpdate();
     StartPosition position = request.parsePosition();
     boolean dryRun = Objects.requireNonNullElse(request.dryRun(), false);
-    PlannedJob planned =
+    RewindResult result =
         callMasked(
             update.applyTo(view.record().deployment().job()),
             null,
             () ->
                 control.rewindJob(view.record().getRegionId(), update::applyTo, position, dryRun));
     return Map.of(
-        "done", !dryRun, "warnings", update.listWarnings(planned), "notices", planned.notices());
+        "done",
+        !dryRun,
+        "warnings",
+        update.listWarnings(result.planned()),
+        "notices",
+        result.planned().notices(),
+        "refusals",
+        Stream.ofNullable(result.refusal()).toList());
   }
 
   private Response setDrained(byte[] body, boolean drained) throws IOException {

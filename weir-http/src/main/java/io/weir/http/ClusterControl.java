@@ -5,6 +5,7 @@ import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.update.RewindResult;
 import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobSpec;
@@ -58,7 +59,7 @@ public interface ClusterControl {
   PlannedJob updateJob(
       String jobId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode);
 
-  PlannedJob rewindJob(
+  RewindResult rewindJob(
       String jobId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun);
 
   RegionRecord stopJob(String jobId);

@@ -8,6 +8,7 @@ import io.weir.coordinator.leader.Leader;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.update.RewindResult;
 import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.format.Release;
@@ -192,7 +193,7 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
-  public PlannedJob rewindJob(
+  public RewindResult rewindJob(
       String jobId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun) {
     return callLeader(leader -> leader.rewindJob(jobId, update, position, dryRun));
   }

@@ -5,6 +5,7 @@ import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.raft.ReplicaStatus;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.update.RewindResult;
 import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.format.Release;
 import io.weir.protocol.job.JobSpec;
@@ -141,9 +142,9 @@ final class FakeControl implements ClusterControl {
   }
 
   @Override
-  public PlannedJob rewindJob(
+  public RewindResult rewindJob(
       String jobId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun) {
-    return updateJob(jobId, update, null);
+    return new RewindResult(updateJob(jobId, update, null), null);
   }
 
   @Override

@@ -267,7 +267,8 @@ public final class JobCommand {
               description =
                   "Accept one cause of incomplete results. The refusal prints the values.")
           @Nullable List<String> partialResultsOverrides,
-      @Option(names = "--dry-run", description = "Only print what would repeat.") boolean dryRun)
+      @Option(names = "--dry-run", description = "Only print what would repeat, and any refusal.")
+          boolean dryRun)
       throws IOException {
     var parameters = new TreeMap<String, String>();
     if (changedParameters != null) {
@@ -283,7 +284,12 @@ public final class JobCommand {
     String position = rewindTarget.formatPosition();
     ApiClient client = target.createClient();
     String jobId = resolveJobId(client, job);
-    printWarnings(requestRewind(client, jobId, new RewindRequest(position, parameters, true)));
+    JsonNode preview = requestRewind(client, jobId, new RewindRequest(position, parameters, true));
+    printWarnings(preview);
+    // The preview can have older offsets than the rewind, which therefore decides for itself.
+    if (dryRun && !preview.path("refusals").isEmpty()) {
+      throw new IllegalArgumentException(preview.path("refusals").get(0).asText());
+    }
     if (!dryRun) {
       var _ = requestRewind(client, jobId, new RewindRequest(position, parameters, false));
       waitUntilRunning(client, jobId);

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,6 +22,18 @@ import org.jspecify.annotations.Nullable;
 public record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
   public long sumUnpublishedBytes() {
     return streamSinks().mapToLong(AttemptReport.TaskReport::bufferedBytes).sum();
+  }
+
+  /** Returns the next offset of each reported partition of {@code sourceId}. */
+  public Map<Integer, Long> collectOffsets(String sourceId) {
+    return streamTasks()
+        .filter(task -> getVertex(task).id().equals(sourceId))
+        .flatMap(task -> task.partitions().stream())
+        .collect(
+            Collectors.toMap(
+                AttemptReport.PartitionReport::partition,
+                AttemptReport.PartitionReport::nextOffset,
+                Math::max));
   }
 
   /** Describes a task that retries a call, or returns null. */

@@ -35,6 +35,7 @@ import io.weir.coordinator.update.JobRewind;
 import io.weir.coordinator.update.JobUpdate;
 import io.weir.coordinator.update.ParallelismPolicy;
 import io.weir.coordinator.update.ReleaseUpgrade;
+import io.weir.coordinator.update.RewindResult;
 import io.weir.coordinator.update.UpdateFactory;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.Exclusion;
@@ -234,9 +235,9 @@ public final class Leader {
    * Restarts all sources of a running or stopped job at {@code position}, with empty state.
    *
    * @param update may change the parameters, as for another Kafka cluster
-   * @param dryRun true to return the result's notices and change nothing
+   * @param dryRun true to return the result's notices and refusal, and change nothing
    */
-  public CompletableFuture<PlannedJob> rewindJob(
+  public CompletableFuture<RewindResult> rewindJob(
       String nameOrId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun) {
     JobSupervisor job = jobs.findJob(nameOrId);
     JobRewind rewind =

@@ -21,6 +21,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.SourceStart;
 import io.weir.protocol.update.RewindRules;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.state.checkpoint.RewindGapCheck;
@@ -77,15 +78,23 @@ public final class JobRewind {
   }
 
   /** Plans the rewind and changes nothing. The result's notices say what it would do. */
-  public CompletableFuture<PlannedJob> previewRewind() {
-    return planRegions().thenApply(this::describeRewind);
+  public CompletableFuture<RewindResult> previewRewind() {
+    return planRegions()
+        .thenCompose(
+            planned ->
+                predictRefusal(planned)
+                    .thenApply(
+                        refusals ->
+                            new RewindResult(describeRewind(planned), refusals.findMessage())));
   }
 
-  public CompletableFuture<PlannedJob> runRewind() {
-    CompletableFuture<PlannedJob> result =
+  public CompletableFuture<RewindResult> runRewind() {
+    CompletableFuture<RewindResult> result =
         planRegions()
             .thenCompose(
-                planned -> replaceRegions(planned).thenApply(_ -> describeRewind(planned)));
+                planned ->
+                    replaceRegions(planned)
+                        .thenApply(_ -> new RewindResult(describeRewind(planned), null)));
     job.listRegions().forEach(region -> region.trackUpdate(result));
     return result;
   }
@@ -137,6 +146,64 @@ public final class JobRewind {
     return described.withNotices(notices);
   }
 
+  private UpdateRefusals checkState(PlannedRegions planned) {
+    new RegionPlans(statePlans).checkOverrides(planned.regions(), job.getSpec().parameters());
+    var refusals = new UpdateRefusals(spec.parameters());
+    RewindRules.checkDroppedState(statePlans.values(), refusals);
+    return refusals;
+  }
+
+  /**
+   * Checks the positions of a stopped region against its checkpoint, and those of any other against
+   * its tasks' last reports, since a later commit can delete its checkpoint at any time.
+   */
+  private CompletableFuture<UpdateRefusals> predictRefusal(PlannedRegions planned) {
+    UpdateRefusals refusals = checkState(planned);
+    var stopped = new ArrayList<Deployment>();
+    for (RegionSupervisor region : job.listRegions()) {
+      Deployment deployment = region.getRecord().deployment();
+      if (region.getRecord().state() == RegionRecord.State.STOPPED) {
+        checkNoRepairs(deployment);
+        stopped.add(deployment);
+      } else {
+        checkReportedOffsets(region, getPlan(planned, deployment), refusals);
+      }
+    }
+    return period
+        .runInStore(
+            () -> {
+              for (Deployment deployment : stopped) {
+                new RewindGapCheck(store.getObjectStore(), deployment, deployment.base())
+                    .checkPlan(getPlan(planned, deployment), refusals);
+              }
+            })
+        .thenApplyAsync(_ -> refusals, period);
+  }
+
+  private static void checkReportedOffsets(
+      RegionSupervisor region, JobPlan plan, UpdateRefusals refusals) {
+    for (JobPlan.Vertex source : plan.vertices()) {
+      if (SourceStart.readFrom(plan, source.id()) instanceof SourceStart start
+          && start.skipsRecords()) {
+        Map<Integer, Long> offsets = region.readReports().collectOffsets(source.id());
+        if (offsets.size() == start.offsets().size()) {
+          RewindRules.checkUnreadRecords(
+              source.id(), start, region.getRecord().deployment().plan(), offsets, refusals);
+        }
+      }
+    }
+  }
+
+  private static JobPlan getPlan(PlannedRegions planned, Deployment deployment) {
+    return Objects.requireNonNull(planned.findRegion(deployment.job().region().name())).plan();
+  }
+
+  private void checkNoRepairs(Deployment deployment) {
+    if (!deployment.repairs().isEmpty()) {
+      throw createRefusal("has a pending repair: resume or update it, so that it applies that");
+    }
+  }
+
   private CompletableFuture<?> replaceRegions(PlannedRegions planned) {
     for (RegionSupervisor region : job.listRegions()) {
       Deployment current = region.getRecord().deployment();
@@ -147,10 +214,7 @@ public final class JobRewind {
         throw createRefusal("was changed by another request");
       }
     }
-    new RegionPlans(statePlans).checkOverrides(planned.regions(), job.getSpec().parameters());
-    var refusals = new UpdateRefusals(spec.parameters());
-    RewindRules.checkDroppedState(statePlans.values(), refusals);
-    throwIfRefused(refusals);
+    throwIfRefused(checkState(planned));
     return job.requestHalt(
         job.listRegions(),
         region ->
@@ -170,9 +234,8 @@ public final class JobRewind {
     for (Outcome outcome : outcomes) {
       String regionName = outcome.region().getRole().name();
       Deployment deployment = Objects.requireNonNull(deployments.get(regionName));
-      JobPlan plan = Objects.requireNonNull(planned.findRegion(regionName)).plan();
       new RewindGapCheck(store.getObjectStore(), deployment, outcome.base())
-          .checkPlan(plan, refusals);
+          .checkPlan(getPlan(planned, deployment), refusals);
     }
     throwIfRefused(refusals);
   }
@@ -188,9 +251,7 @@ public final class JobRewind {
               .orElseThrow();
       Deployment.Base base = outcome.base();
       RegionRecord record = builder.createNextRecord(outcome, attempt, records);
-      if (!record.deployment().repairs().isEmpty()) {
-        throw createRefusal("has a pending repair: resume or update it, so that it applies that");
-      }
+      checkNoRepairs(record.deployment());
       records.add(
           base == null
               ? record

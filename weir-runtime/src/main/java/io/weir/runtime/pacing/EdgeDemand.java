@@ -1,12 +1,11 @@
 package io.weir.runtime.pacing;
 
-import java.time.ZoneId;
-import io.weir.runtime.plan.WindowBounds;
 import io.weir.api.Windows;
 import io.weir.api.graph.Operation;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.WindowBounds;
 import io.weir.runtime.record.Times;
-import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashSet;

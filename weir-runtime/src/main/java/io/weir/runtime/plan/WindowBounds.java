@@ -1,11 +1,11 @@
 package io.weir.runtime.plan;
 
-import java.util.function.Function;
-import java.time.zone.ZoneRules;
-import java.time.ZoneId;
 import io.weir.api.Windows;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.record.Times;
+import java.time.ZoneId;
+import java.time.zone.ZoneRules;
+import java.util.function.Function;
 
 /** The bounds of aligned windows and of their panes. They saturate like {@link Times}. */
 public sealed interface WindowBounds permits WindowBounds.Fixed, CalendarBounds {
@@ -15,7 +15,8 @@ public sealed interface WindowBounds permits WindowBounds.Fixed, CalendarBounds 
   }
 
   /** Results may depend only on the rules in the plan. */
-  static WindowBounds createBounds(Windows.Aligned windows, Function<ZoneId, ZoneRules> rulesFunction) {
+  static WindowBounds createBounds(
+      Windows.Aligned windows, Function<ZoneId, ZoneRules> rulesFunction) {
     return switch (windows) {
       case Windows.Fixed fixed ->
           new Fixed(fixed.sizeMillis(), fixed.slideMillis(), fixed.paneMillis());

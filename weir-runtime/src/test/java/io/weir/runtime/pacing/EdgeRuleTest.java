@@ -57,7 +57,11 @@ final class EdgeRuleTest {
 
   @Test
   void defersTheFlushesIntoFinalWindowsUntilACloseIsDue() {
-    var demand = new EdgeDemand(false, Set.of(new EdgeDemand.CloseSchedule(WindowBounds.createTumblingBounds(60_000), 65_000)));
+    var demand =
+        new EdgeDemand(
+            false,
+            Set.of(
+                new EdgeDemand.CloseSchedule(WindowBounds.createTumblingBounds(60_000), 65_000)));
     var rule = new EdgeRule(demand, EdgeRule.Consumer.FINAL_WINDOWS, 16, 16, 1, 0);
     rule.recordProgress(1, 64_999);
     rule.recordFlush(true, 0);
@@ -154,7 +158,11 @@ final class EdgeRuleTest {
       long phaseMillis = random.nextLong(100_000);
       long time = random.nextLong(-100_000, 100_000);
       var demand =
-          new EdgeDemand(false, Set.of(new EdgeDemand.CloseSchedule(WindowBounds.createTumblingBounds(periodMillis), phaseMillis)));
+          new EdgeDemand(
+              false,
+              Set.of(
+                  new EdgeDemand.CloseSchedule(
+                      WindowBounds.createTumblingBounds(periodMillis), phaseMillis)));
       long closeTime = demand.findCloseAfter(time);
       assertThat(closeTime).isBetween(time + 1, time + periodMillis);
       assertThat((closeTime - phaseMillis) % periodMillis).isZero();
@@ -163,7 +171,11 @@ final class EdgeRuleTest {
   }
 
   private static EdgeRule createRule(boolean needsMarker, int channelCount, long intervalMillis) {
-    var demand = new EdgeDemand(needsMarker, Set.of(new EdgeDemand.CloseSchedule(WindowBounds.createTumblingBounds(60_000), 65_000)));
+    var demand =
+        new EdgeDemand(
+            needsMarker,
+            Set.of(
+                new EdgeDemand.CloseSchedule(WindowBounds.createTumblingBounds(60_000), 65_000)));
     var rule = new EdgeRule(demand, EdgeRule.Consumer.OTHER_OPERATOR, 16, channelCount, 1, 0);
     rule.recordProgress(0, 10_000);
     rule.recordMarker(MILLISECONDS.toNanos(intervalMillis), 0);

@@ -1,6 +1,5 @@
 package io.weir.nexmark.job;
 
-import io.weir.nexmark.model.Metering;
 import io.weir.api.DataStream;
 import io.weir.api.EventTime;
 import io.weir.api.Graph;
@@ -15,6 +14,7 @@ import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
 import io.weir.nexmark.model.Event;
+import io.weir.nexmark.model.Metering;
 import io.weir.nexmark.model.Query;
 import io.weir.nexmark.model.Result;
 import io.weir.nexmark.model.Topics;
@@ -38,12 +38,18 @@ public final class NexmarkJob implements Job {
     Sink<Result> sink =
         usesKafka
             ? createKafkaSink(parameters, query)
-            : new DigestSink(Path.of(parameters.getString("output-directory")), query == Query.EARLY || query == Query.FINAL);
+            : new DigestSink(
+                Path.of(parameters.getString("output-directory")),
+                query == Query.EARLY || query == Query.FINAL);
     DataStream<Event> events =
         graph.readFrom(
             "events",
             source,
-            EventTime.<Event>withBoundedDisorder(query.isStandard() ? Event::getTimestamp : event -> Metering.computeEventTime(query, event), Metering.getLateness(query))
+            EventTime.<Event>withBoundedDisorder(
+                    query.isStandard()
+                        ? Event::getTimestamp
+                        : event -> Metering.computeEventTime(query, event),
+                    Metering.getLateness(query))
                 .withFixedPartitions());
     new Queries(events).addQuery(query).writeTo("results", sink);
   }

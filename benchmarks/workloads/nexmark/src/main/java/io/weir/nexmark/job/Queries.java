@@ -1,18 +1,15 @@
 package io.weir.nexmark.job;
 
-import io.weir.api.state.MapState;
-import io.weir.api.state.MapSpec;
-import io.weir.api.function.WindowFunction;
 import io.weir.api.AggregatedStream;
-import java.time.Duration;
-import io.weir.nexmark.model.Result.AuctionBidder;
-import io.weir.nexmark.model.Result.BidCount;
-import io.weir.nexmark.model.Metering;
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
 import io.weir.api.Windows;
+import io.weir.api.function.WindowFunction;
+import io.weir.api.state.MapSpec;
+import io.weir.api.state.MapState;
 import io.weir.nexmark.model.Bid;
 import io.weir.nexmark.model.Event;
+import io.weir.nexmark.model.Metering;
 import io.weir.nexmark.model.Projections.AuctionUpdate;
 import io.weir.nexmark.model.Projections.Listing;
 import io.weir.nexmark.model.Projections.Offer;
@@ -24,18 +21,22 @@ import io.weir.nexmark.model.Projections.Seller;
 import io.weir.nexmark.model.Projections.SellerUpdate;
 import io.weir.nexmark.model.Query;
 import io.weir.nexmark.model.Result;
+import io.weir.nexmark.model.Result.AuctionBidder;
 import io.weir.nexmark.model.Result.AuctionPrice;
+import io.weir.nexmark.model.Result.BidCount;
 import io.weir.nexmark.model.Result.BidSession;
 import io.weir.nexmark.model.Result.CategoryPrice;
 import io.weir.nexmark.model.Result.HotItem;
 import io.weir.nexmark.model.Result.LocalItem;
 import io.weir.nexmark.model.Result.NewSeller;
+import java.time.Duration;
 
 /** The queries on Weir's API. */
 final class Queries {
   private static final Windows TUMBLING = Windows.tumbling(Query.WINDOW_SIZE);
   private static final Windows SLIDING = Windows.sliding(Query.WINDOW_SIZE, Query.WINDOW_SLIDE);
-  private static final MapSpec<Long, Boolean> BIDDERS = new MapSpec<>("bidders", Long.class, Boolean.class);
+  private static final MapSpec<Long, Boolean> BIDDERS =
+      new MapSpec<>("bidders", Long.class, Boolean.class);
 
   private final DataStream<Event> events;
 
@@ -62,7 +63,11 @@ final class Queries {
       case EARLY ->
           countBids(TUMBLING)
               .processWithEarlyResults(
-                  "count", BidCount.class, Metering.EARLY_DELAY, createCounter(false), createCounter(true));
+                  "count",
+                  BidCount.class,
+                  Metering.EARLY_DELAY,
+                  createCounter(false),
+                  createCounter(true));
       case FINAL -> countFinalBids(TUMBLING);
       case EXPIRING -> findFirstBids(BIDDERS.withTimeToLive(Metering.TIME_TO_LIVE));
       case MAP -> findFirstBids(BIDDERS);
@@ -70,7 +75,10 @@ final class Queries {
   }
 
   private AggregatedStream<Long, Long> countBids(Windows windows) {
-    return selectBids().keyBy(Long.class, Bid::auction).window(windows).aggregate(Aggregation.count());
+    return selectBids()
+        .keyBy(Long.class, Bid::auction)
+        .window(windows)
+        .aggregate(Aggregation.count());
   }
 
   private DataStream<BidCount> countFinalBids(Windows windows) {

@@ -82,7 +82,8 @@ public interface Result {
   }
 
   /** The bids of an auction and window. */
-  record BidCount(long auction, long windowStart, long bidCount, boolean isFinal) implements Result {
+  record BidCount(long auction, long windowStart, long bidCount, boolean isFinal)
+      implements Result {
     @Override
     public long selectKey() {
       return auction;
@@ -90,7 +91,9 @@ public interface Result {
 
     @Override
     public long computeHash() {
-      return isFinal ? Hashes.combineFields(auction, windowStart, bidCount, 0) : Digest.OMITTED_HASH;
+      return isFinal
+          ? Hashes.combineFields(auction, windowStart, bidCount, 0)
+          : Digest.OMITTED_HASH;
     }
   }
 

@@ -1,26 +1,26 @@
 package io.weir.nexmark.tool;
 
-import java.util.function.LongUnaryOperator;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.HashSet;
-import java.time.LocalDate;
-import java.time.Instant;
-import java.time.Duration;
-import io.weir.nexmark.model.Metering;
 import io.weir.nexmark.model.Bid;
 import io.weir.nexmark.model.Digest;
 import io.weir.nexmark.model.Event;
 import io.weir.nexmark.model.Generator;
+import io.weir.nexmark.model.Metering;
 import io.weir.nexmark.model.Query;
 import io.weir.nexmark.model.Result;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,9 @@ public final class Reference {
     var biddersByAuction = new TreeMap<Long, Set<Long>>();
     forEachBid(
         bid -> {
-          if (biddersByAuction.computeIfAbsent(bid.auction(), _ -> new HashSet<>()).add(bid.bidder())) {
+          if (biddersByAuction
+              .computeIfAbsent(bid.auction(), _ -> new HashSet<>())
+              .add(bid.bidder())) {
             digest.addResult(new Result.AuctionBidder(bid.auction(), bid.bidder()));
           }
           if (biddersByAuction.size() > 1000) {

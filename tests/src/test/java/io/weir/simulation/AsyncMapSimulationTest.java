@@ -63,6 +63,19 @@ final class AsyncMapSimulationTest {
             10_000 / CALL_MILLIS * CONCURRENCY + CONCURRENCY);
   }
 
+  /** A result waits in the sink for the earlier offsets in the other tasks' channels. */
+  @SeededTest(seedCount = 3)
+  void publishesResultsSoonAfterTheirCallsDuringABacklog(long seed) {
+    startJob(seed, Map.of("tasks", "4"));
+    appendBacklog(20_000);
+    scenario.advanceClock(2000);
+    int calledCount = calledIds.size();
+    scenario.advanceClock(700);
+
+    assertThat(calledCount).isGreaterThan(2000);
+    assertThat(scenario.readRows("scored").size()).isGreaterThanOrEqualTo(calledCount);
+  }
+
   @SeededTest(seedCount = 3)
   void pausesItsInputAndNamesTheCauseWhileTheServiceIsDown(long seed) {
     startJob(seed, Map.of("tasks", "1"));

@@ -9,6 +9,10 @@ public final class CreditWindow {
   public static final int MIN_BYTES = 512;
 
   private static final int SLOW_CONSUMER_BYTES = 16 * 1024;
+
+  /** 16 KiB are seconds of calls, which ordered results wait for. See journal/async-calls.md. */
+  private static final int CALLER_BYTES = 1024;
+
   private static final int MAX_BYTES = 512 * 1024;
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
@@ -25,6 +29,7 @@ public final class CreditWindow {
   private final LongSupplier memoryBytes;
   private final int transportMaxBytes;
   private final long queueNanos;
+  private int slowConsumerBytes = SLOW_CONSUMER_BYTES;
   private int maxBytes;
   private int windowBytes;
 
@@ -57,7 +62,7 @@ public final class CreditWindow {
     if (sampleNanos >= SAMPLE_NANOS) {
       long sampledBytes = sampleBytes * queueNanos / sampleNanos / channelCount;
       targetBytes = computeAverageBytes(targetBytes, sampledBytes, 0);
-      windowBytes = computeAverageBytes(windowBytes, sampledBytes, SLOW_CONSUMER_BYTES);
+      windowBytes = computeAverageBytes(windowBytes, sampledBytes, slowConsumerBytes);
       sampleBytes = 0;
       sampleNanos = 0;
     } else {
@@ -66,6 +71,12 @@ public final class CreditWindow {
           Math.clamp(
               sampleBytes * queueNanos / SAMPLE_NANOS / channelCount / 2, windowBytes, maxBytes);
     }
+  }
+
+  /** Declares, before the first grant, that each record causes the call of a service. */
+  public void adaptToCalls() {
+    slowConsumerBytes = CALLER_BYTES;
+    windowBytes = Math.min(windowBytes, CALLER_BYTES);
   }
 
   /** Lets the channels queue {@code byteCount} more, once, while the task cannot consume. */

@@ -2,6 +2,7 @@ package io.weir.runtime.task;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.graph.Operation;
 import io.weir.runtime.channel.CreditWindow;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.InputChannel;
@@ -71,6 +72,10 @@ final class InputGate {
             () -> Math.min(setup.channelMemoryBytes().getAsLong(), maxCreditBytes),
             Arrays.stream(edgeIndexes).map(countChannels).sum(),
             setup.context().deployment().placement().spansHosts());
+    if (setup.graph().getVertices().get(setup.vertexIndex()).head().operation()
+        instanceof Operation.MapAsync) {
+      window.adaptToCalls();
+    }
     window.openReserve(setup.reserveBytes());
     watermarks = StoredWatermarks.restoreWatermarks(setup);
     cursor = new RecordCursor(setup.context().record());

@@ -146,6 +146,10 @@ final class OperatorChain {
     operators.set(0, createHeadOperator());
   }
 
+  boolean hasNewClockMark() {
+    return wallClock != null && wallClock.hasNewMark();
+  }
+
   String getHeadName() {
     return vertex.head().name();
   }

@@ -338,7 +338,8 @@ public final class Task {
   }
 
   private void finishSlice(long sliceStartNanos, long backgroundStartNanos) {
-    if (sliceStartNanos - lastFlushNanos >= pacer.getEagerFlushIntervalNanos()) {
+    if (sliceStartNanos - lastFlushNanos >= pacer.getEagerFlushIntervalNanos()
+        || chain.hasNewClockMark()) {
       lastFlushNanos = sliceStartNanos;
       chain.outputEdges.values().forEach(edge -> edge.flushChannels(false));
     } else if (!checkpointer.isAligning()) {

@@ -28,7 +28,7 @@ public final class ScoringJob implements Job {
   /** A value of the topic {@code readings}. */
   public record Reading(String meterId, long watts) {}
 
-  /** A value of the topic {@code scores}. {@code score} is null if the service refuses it. */
+  /** A value of the output topic. {@code score} is null if the service refuses the reading. */
   public record Score(String meterId, long watts, @Nullable Long score) {}
 
   @Override

@@ -86,9 +86,13 @@ final class WallClockTimers {
   private void advanceWatermark() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - wakeUpNanos >= 0) {
-      scheduleWakeUp(nowNanos);
+      scheduleWakeUp(nowNanos, computeWakeUpDelayNanos());
     }
     if (nowNanos - nextCheckNanos < 0) {
+      // This slice may have delivered the last mark.
+      if (awaitsMark && nextCheckNanos - wakeUpNanos < 0) {
+        scheduleWakeUp(nowNanos, nextCheckNanos - nowNanos);
+      }
       return;
     }
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
@@ -117,7 +121,7 @@ final class WallClockTimers {
     return true;
   }
 
-  private void scheduleWakeUp(long nowNanos) {
+  private long computeWakeUpDelayNanos() {
     long nowMillis = scheduler.getEpochMillis();
     long delayMillis =
         Math.clamp(
@@ -125,7 +129,10 @@ final class WallClockTimers {
                 nowMillis + MIN_WAKE_UP_MILLIS,
                 nowMillis + MAX_WAKE_UP_MILLIS)
             - nowMillis;
-    long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    return TimeUnit.MILLISECONDS.toNanos(delayMillis);
+  }
+
+  private void scheduleWakeUp(long nowNanos, long delayNanos) {
     wakeUpNanos = nowNanos + delayNanos;
     scheduler.scheduleAction(delayNanos, context.wakeUp());
   }

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WallClockObserver {
   private static final String SECTION = "wall-clock";
-  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /**
+   * From an answer to the next probe. An earlier one would age in the rate limit of Kafka's reader.
+   */
+  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(110);
 
   /** The stored form. */
   record State(long responseMillis, long resumeMillis) {}
@@ -82,9 +86,14 @@ public final class WallClockObserver {
     }
   }
 
+  /** Returns true if no frontier has the latest time yet. */
+  public boolean hasNewMark() {
+    return reachedMillis != (mark == null ? Times.UNKNOWN : mark.epochMillis());
+  }
+
   /** Sets the mark of {@code frontier}, whose stamp follows all records that have been emitted. */
   public void markFrontier(Frontier frontier) {
-    if (reachedMillis != Times.UNKNOWN && (mark == null || mark.epochMillis() != reachedMillis)) {
+    if (hasNewMark()) {
       mark = new ClockMark(reachedMillis, frontier.getStamp());
     }
     frontier.setClockMark(mark);
@@ -98,6 +107,8 @@ public final class WallClockObserver {
     if (unanswered != null && isAnswered(unanswered)) {
       handleAnswers(unanswered);
       unanswered = null;
+      nextRequestNanos = scheduler.getNanoTime() + REQUEST_INTERVAL_NANOS;
+      scheduler.scheduleAction(REQUEST_INTERVAL_NANOS, context.wakeUp());
     }
     if (unreached != null && isReached(unreached)) {
       reachedMillis = unreached.epochMillis();
@@ -114,8 +125,6 @@ public final class WallClockObserver {
   }
 
   private Probe sendProbe(boolean drained) {
-    nextRequestNanos = scheduler.getNanoTime() + REQUEST_INTERVAL_NANOS;
-    scheduler.scheduleAction(REQUEST_INTERVAL_NANOS, context.wakeUp());
     // Either clock may be ahead.
     return new Probe(
         Math.min(scheduler.getEpochMillis(), context.leaderEpochMillis().getAsLong()),
@@ -156,7 +165,10 @@ public final class WallClockObserver {
       resumeMillis = Math.max(resumeMillis, nowMillis + gapMillis);
     }
     resumeMillis = Math.min(resumeMillis, nowMillis + maxReconnectMillis);
-    if (unreached == null && probe.epochMillis() >= resumeMillis && hasAllEndOffsets(probe)) {
+    if (unreached == null
+        && probe.epochMillis() != Times.UNKNOWN
+        && probe.epochMillis() >= resumeMillis
+        && hasAllEndOffsets(probe)) {
       unreached = probe;
     }
   }

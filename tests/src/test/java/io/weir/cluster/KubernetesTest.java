@@ -1,5 +1,9 @@
 package io.weir.cluster;
 
+import io.weir.http.JsonFormat;
+import javax.net.ssl.SSLContext;
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -108,25 +111,26 @@ final class KubernetesTest {
   }
 
   private ProcessKubelet createKubelet(TestCluster commands) throws IOException {
-    Path secret = directory.resolve("secret");
-    Path keyStore = directory.resolve("cluster.p12");
+    createSecret(commands, "next");
+    return new ProcessKubelet(
+        server, NAMESPACE, directory.resolve("pods"), createSecret(commands, "weir"));
+  }
+
+  private SSLContext createSecret(TestCluster commands, String name) throws IOException {
+    Path secret = Files.createDirectory(directory.resolve(name)).resolve("secret");
+    Path keyStore = secret.resolveSibling("cluster.p12");
     commands
         .runWithoutCluster("certificate create %s --secret-file %s".formatted(keyStore, secret))
         .requireSuccess();
-    Base64.Encoder encoder = Base64.getEncoder();
+    var data = new HashMap<String, byte[]>();
+    for (String key : List.of("secret", "cluster.p12", "cluster.p12.pem")) {
+      data.put(key, Files.readAllBytes(secret.resolveSibling(key)));
+    }
     server.callApi(
         "POST",
         "/api/v1/namespaces/" + NAMESPACE + "/secrets",
-        """
-        {"metadata":{"name":"weir"},"data":{"secret":"%s","cluster.p12":"%s"}}"""
-            .formatted(
-                encoder.encodeToString(Files.readAllBytes(secret)),
-                encoder.encodeToString(Files.readAllBytes(keyStore))));
-    return new ProcessKubelet(
-        server,
-        NAMESPACE,
-        directory.resolve("pods"),
-        ClusterKeyStore.loadContext(keyStore, Files.readString(secret).strip()));
+        JsonFormat.MAPPER.writeValueAsString(Map.of("metadata", Map.of("name", name), "data", data)));
+    return ClusterKeyStore.loadContext(keyStore, Files.readString(secret).strip());
   }
 
   private void installChart(String... options) throws IOException {
@@ -170,7 +174,7 @@ final class KubernetesTest {
   private void replacePodsInTurn() throws IOException {
     var formerPods = new ArrayList<>(kubelet.listPods("coordinator"));
     formerPods.addAll(kubelet.listPods("worker"));
-    installChart("--set=env[0].name=WEIR_LOG_FORMAT,env[0].value=json");
+    installChart("--set=acceptedSecretName=next,env[0].name=WEIR_LOG_FORMAT,env[0].value=json");
     waitUntil(
         "a former pod runs",
         () -> {

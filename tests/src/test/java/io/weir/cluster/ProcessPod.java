@@ -146,16 +146,28 @@ final class ProcessPod {
     Path root = directory.resolve(volume.path("name").asText());
     for (JsonNode source : volume.at("/projected/sources")) {
       if (source.has("secret")) {
-        for (var entry : secrets.readSecret(source.at("/secret/name").asText()).properties()) {
-          Files.write(
-              root.resolve(entry.getKey()), Base64.getDecoder().decode(entry.getValue().asText()));
-        }
+        projectSecret(source.path("secret"), root, secrets);
       }
       for (JsonNode item : source.at("/downwardAPI/items")) {
         Files.writeString(
             root.resolve(item.path("path").asText()),
             mapPaths(readField(item.at("/fieldRef/fieldPath").asText())));
       }
+    }
+  }
+
+  private static void projectSecret(JsonNode source, Path root, SecretReader secrets)
+      throws IOException {
+    JsonNode data = secrets.readSecret(source.path("name").asText());
+    var pathsByKey = new HashMap<String, String>();
+    source.path("items").forEach(item -> pathsByKey.put(item.path("key").asText(), item.path("path").asText()));
+    if (pathsByKey.isEmpty()) {
+      data.fieldNames().forEachRemaining(key -> pathsByKey.put(key, key));
+    }
+    for (Map.Entry<String, String> entry : pathsByKey.entrySet()) {
+      Files.write(
+          root.resolve(entry.getValue()),
+          Base64.getDecoder().decode(data.required(entry.getKey()).asText()));
     }
   }
 

@@ -35,7 +35,7 @@ final class PrometheusTest {
       String manual = Files.readString(TestCluster.ROOT.resolve("docs/operations/monitoring.md"));
       prometheus.startServer(
           List.of(URI.create(cluster.findLeader().path("http_url").asText()).getAuthority()),
-          cluster.runWeir("ui --token").requireSuccess().output().strip(),
+          cluster.runWeir("ui --token --read-only").requireSuccess().output().strip(),
           RULES.matcher(manual).results().findFirst().orElseThrow().group(1));
       appendInput("cents\n");
       cluster

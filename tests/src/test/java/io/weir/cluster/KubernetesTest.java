@@ -1,12 +1,9 @@
 package io.weir.cluster;
 
-import io.weir.http.JsonFormat;
-import javax.net.ssl.SSLContext;
-import java.util.Map;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.http.JsonFormat;
 import io.weir.http.Polling;
 import io.weir.network.tls.ClusterKeyStore;
 import io.weir.protocol.format.Release;
@@ -16,7 +13,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -129,7 +129,8 @@ final class KubernetesTest {
     server.callApi(
         "POST",
         "/api/v1/namespaces/" + NAMESPACE + "/secrets",
-        JsonFormat.MAPPER.writeValueAsString(Map.of("metadata", Map.of("name", name), "data", data)));
+        JsonFormat.MAPPER.writeValueAsString(
+            Map.of("metadata", Map.of("name", name), "data", data)));
     return ClusterKeyStore.loadContext(keyStore, Files.readString(secret).strip());
   }
 

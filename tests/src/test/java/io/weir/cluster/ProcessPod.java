@@ -160,7 +160,9 @@ final class ProcessPod {
       throws IOException {
     JsonNode data = secrets.readSecret(source.path("name").asText());
     var pathsByKey = new HashMap<String, String>();
-    source.path("items").forEach(item -> pathsByKey.put(item.path("key").asText(), item.path("path").asText()));
+    source
+        .path("items")
+        .forEach(item -> pathsByKey.put(item.path("key").asText(), item.path("path").asText()));
     if (pathsByKey.isEmpty()) {
       data.fieldNames().forEachRemaining(key -> pathsByKey.put(key, key));
     }

@@ -64,8 +64,12 @@ public final class JobCommand {
       } else if (text.matches("-?[0-9]{1,9}")) {
         parallelism = Integer.valueOf(text);
       } else {
+        // In quotes, a value from an argument file is masked.
         throw new ParameterException(
-            command.commandLine(), "--parallelism=" + text + " is neither a number nor auto");
+            command.commandLine(),
+            "Invalid value for option '--parallelism': '"
+                + text
+                + "' is neither a number nor auto");
       }
     }
 

@@ -19,6 +19,7 @@ STORM = ("--workload", "gridcheck.workload.measured.AlertBurstLoad")
 S3 = ("--store", "s3")
 # A fault that outlasts the load, whose last 60 s it occupies.
 UNTIL_END = 63
+FEEDER_STALL_MILLIS = 7000
 DEFECT_COUNTS = ("duplicate", "unexpected", "wrong", "order_violations", "surplus")
 
 
@@ -154,6 +155,11 @@ def measure_partition_backlog(runner):
     return list_fault_figures(run, 1000)
 
 
+def measure_stalled_feeder(runner):
+    run = runner.run_live(60, *S3, "--workload", "gridcheck.workload.measured.StalledFeederLoad", "--faults", "none@30")
+    return list_fault_figures(run, FEEDER_STALL_MILLIS + 2000)
+
+
 def measure_half_capacity(runner):
     return_second = 50 + runner.seconds
     run = runner.run_live(return_second + 60, *S3, "--warmup", 50, "--faults", f"overload:workers:{runner.seconds}@50")
@@ -225,6 +231,7 @@ SCENARIOS = {
     "zone-killed": define_zone_fault("a zone is killed in a storm", "kill"),
     "zone-silent": define_zone_fault("a zone is silent in a storm", "silence"),
     "partition-backlog": Scenario("one partition has a backlog", measure_partition_backlog, seconds=300),
+    "feeder-stalled": Scenario("feeder-events is silent for 7 s, as in a broker's failover", measure_stalled_feeder, 2_000_000),
     "half-capacity": Scenario("half of the workers and of their cores are lost, and return", measure_half_capacity, 2_000_000, 90),
     "backlog": Scenario("the job starts behind, on five times the cores of the live load", measure_backlog, 100_000, 3600),
     "workers-added": define_operations("two workers are added, one by one", "workers:5", "workers:6"),

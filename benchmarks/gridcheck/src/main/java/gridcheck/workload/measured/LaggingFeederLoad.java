@@ -10,11 +10,19 @@ import java.util.List;
  * The measured load, with {@code feeder-events} silent from second 30 to second 90. The events of
  * that time are sent at its end, with their original timestamps.
  */
-public final class LaggingFeederLoad implements Workload {
+public class LaggingFeederLoad implements Workload {
   private static final long SILENCE_START_MS = 30_000;
-  private static final long SILENCE_END_MS = 90_000;
 
   private final MeasuredLoad load = new MeasuredLoad();
+  private final long silenceMs;
+
+  public LaggingFeederLoad() {
+    this(60_000);
+  }
+
+  LaggingFeederLoad(long silenceMs) {
+    this.silenceMs = silenceMs;
+  }
 
   @Override
   public List<PartitionSource> createReadingSources(WorkloadContext context) {
@@ -29,7 +37,7 @@ public final class LaggingFeederLoad implements Workload {
                 new DelayedSource(
                     source,
                     context.startMs() + SILENCE_START_MS,
-                    context.startMs() + SILENCE_END_MS,
+                    context.startMs() + SILENCE_START_MS + silenceMs,
                     Delivery.DEFAULT))
         .toList();
   }

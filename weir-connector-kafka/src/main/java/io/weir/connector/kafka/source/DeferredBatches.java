@@ -82,6 +82,11 @@ final class DeferredBatches {
             && !isReady(partition, resumePoint.timestamp, condition));
   }
 
+  /** Returns true if the rest of the limit is needed for the fetches that have already begun. */
+  boolean isHalfFull() {
+    return byteCount > maxBytes / 2;
+  }
+
   long countOffsets() {
     long count = 0;
     for (ArrayDeque<FetchedBatches> queue : queueByPartition.values()) {

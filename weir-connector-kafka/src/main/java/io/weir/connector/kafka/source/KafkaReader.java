@@ -40,6 +40,9 @@ public final class KafkaReader<T> implements SourceReader<T> {
   /** True if the last poll has found no readable batch. */
   private boolean idle;
 
+  /** True while the partitions with a deferred record are not fetched. */
+  private boolean suspendsFetches;
+
   /** {@code preparer} is null if {@code decoder} needs only the value. */
   public KafkaReader(
       TopicFetcher fetcher,
@@ -119,7 +122,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
     }
     FetchedBatches fetched = current;
     if (fetched == null) {
-      if (idle) {
+      if (idle || suspendsFetches || deferred.isHalfFull()) {
         // The fetch after a release overlaps the processing of the released records.
         updateDeferrals(output);
       }
@@ -216,7 +219,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public long getReadableLag() {
-    return fetcher.getLag();
+    return fetcher.getReadableLag();
   }
 
   @Override
@@ -257,7 +260,9 @@ public final class KafkaReader<T> implements SourceReader<T> {
   /** Tells the fetcher which partitions need no fetch for now. */
   private void updateDeferrals(SourceOutput<T> output) {
     DeferredBatches.Condition condition = output::shouldDeferRecord;
-    fetcher.updateDeferrals(partition -> deferred.holdsDeferredRecord(partition, condition));
+    suspendsFetches = deferred.isHalfFull();
+    fetcher.updateDeferrals(
+        partition -> deferred.holdsDeferredRecord(partition, condition), suspendsFetches);
   }
 
   /** Returns true if the fetcher must skip the partition. */

@@ -44,6 +44,9 @@ public final class PartitionCursor {
   /** True while the task holds fetched records of the partition that it cannot process yet. */
   volatile boolean deferred;
 
+  /** True while it is {@link #deferred}, and the task has no room for further such records. */
+  volatile boolean suspended;
+
   /** True from the end of {@link #deferred} until the response to the fetch that it has delayed. */
   volatile boolean awaited;
 

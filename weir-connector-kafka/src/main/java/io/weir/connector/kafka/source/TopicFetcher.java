@@ -196,6 +196,15 @@ public final class TopicFetcher {
     }
   }
 
+  /** Like {@link #getLag}, without what Kafka holds behind a deferred record. */
+  long getReadableLag() {
+    long lag = getLag();
+    for (PartitionCursor cursor : cursors) {
+      lag -= cursor.suspended ? cursor.lag : 0;
+    }
+    return Math.max(0, lag);
+  }
+
   void acknowledgeOffsets(Map<Integer, Long> nextOffsets) {
     committer.acknowledgeOffsets(nextOffsets);
   }
@@ -216,11 +225,19 @@ public final class TopicFetcher {
     }
   }
 
-  /** Takes, by partition, whether the task holds a record that it cannot process yet. */
-  void updateDeferrals(IntPredicate isDeferred) {
+  /**
+   * Takes, by partition, whether the task holds a record that it cannot process yet. If {@code
+   * suspends} is true, the further records of those partitions stay in Kafka.
+   */
+  void updateDeferrals(IntPredicate isDeferred, boolean suspends) {
     boolean released = false;
+    boolean resumed = false;
     for (PartitionCursor cursor : cursors) {
       boolean deferred = isDeferred.test(cursor.partition);
+      if (cursor.suspended != (deferred && suspends)) {
+        cursor.suspended = deferred && suspends;
+        resumed |= !cursor.suspended;
+      }
       if (deferred != cursor.deferred) {
         cursor.awaited =
             !deferred
@@ -232,7 +249,7 @@ public final class TopicFetcher {
         released |= !deferred;
       }
     }
-    if (released && awaitsRelease.getAndSet(false)) {
+    if ((released && awaitsRelease.getAndSet(false)) || resumed) {
       thread.endWait();
     }
   }

@@ -130,6 +130,34 @@ final class KafkaSourceTest {
     }
   }
 
+  @Test
+  void leavesDeferredRecordsInKafkaAndReadsOtherPartitions() throws Exception {
+    String topic = kafka.createTopic(2);
+    try (var producer = kafka.createProducer(Map.of());
+        var reader = new TestReader(createSource(topic), 0, 0)) {
+      reader.minDeferredTimestamp = 100_000;
+      for (long time = 0; time < 20_000; time++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 0, 100_000 + time, null, "x".repeat(1000)));
+        var _ = producer.send(new ProducerRecord<>(topic, 1, time, null, "y"));
+      }
+      producer.flush();
+      reader.pollUntil(() -> reader.nextOffsets.getOrDefault(1, 0L) == 20_000);
+      for (int idleCount = 0; idleCount < 25; ) {
+        if (!reader.reader.pollRecords(reader)) {
+          idleCount++;
+          Thread.sleep(20);
+        }
+      }
+
+      assertThat(reader.nextOffsets.getOrDefault(0, 0L)).isLessThan(2000);
+      assertThat(reader.reader.getLag()).isGreaterThan(10_000);
+      assertThat(reader.reader.getReadableLag()).isZero();
+
+      reader.minDeferredTimestamp = Long.MAX_VALUE;
+      assertThat(reader.readValues(40_000)).hasSize(40_000);
+    }
+  }
+
   /** The paused partition has the older backlog, which otherwise holds the other one back. */
   @Test
   void readsOtherPartitionsWhileOneIsPaused() throws Exception {

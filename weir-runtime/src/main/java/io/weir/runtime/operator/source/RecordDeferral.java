@@ -16,6 +16,12 @@ final class RecordDeferral {
   /** Without progress of the versions for this long, all records are read. */
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+  /** Replaces both limits once the join holds many records. It outlasts a broker's failover. */
+  private static final long EXTENDED_LIMIT_MILLIS = 30_000;
+
+  /** Up to this many waiting bytes, a checkpoint is about as fast as without them. */
+  private static final long MAX_WAITING_BYTES = 128 * 1024;
+
   private enum State {
     /** The last poll has deferred nothing, or has left other records. */
     READING,
@@ -30,6 +36,7 @@ final class RecordDeferral {
   private State state = State.READING;
   private long releasedTime = Times.UNKNOWN;
   private long maxDeferredTime = Times.UNKNOWN;
+  private long progressNanos;
   private long deadlineNanos;
   private long wakeUpNanos;
   private int deferredCount;
@@ -37,21 +44,28 @@ final class RecordDeferral {
   RecordDeferral(Scheduler scheduler, Runnable wakeUp) {
     this.scheduler = scheduler;
     this.wakeUp = wakeUp;
-    deadlineNanos = scheduler.getNanoTime();
-    wakeUpNanos = deadlineNanos;
+    progressNanos = scheduler.getNanoTime();
+    wakeUpNanos = progressNanos;
   }
 
-  /** Precedes a poll in which the join releases the records below {@code joinTime} at once. */
-  void startPoll(long joinTime) {
+  /**
+   * Precedes a poll in which the join releases the records below {@code joinTime} at once.
+   *
+   * @param waitingBytes those of the join's waiting records, or 0 while a request needs the input
+   */
+  void startPoll(long joinTime, long waitingBytes) {
     long nowNanos = scheduler.getNanoTime();
     if (joinTime > releasedTime) {
       releasedTime = joinTime;
-      deadlineNanos = nowNanos + TIMEOUT_NANOS;
+      progressNanos = nowNanos;
       state = state == State.WAITING ? State.RELEASING : state;
     }
+    boolean extended = waitingBytes > MAX_WAITING_BYTES;
+    deadlineNanos =
+        progressNanos + (extended ? TimeUnit.MILLISECONDS.toNanos(EXTENDED_LIMIT_MILLIS) : TIMEOUT_NANOS);
     maxDeferredTime =
         deadlineNanos - nowNanos > 0
-            ? Times.addMillis(releasedTime, MAX_LEAD_MILLIS)
+            ? Times.addMillis(releasedTime, extended ? EXTENDED_LIMIT_MILLIS : MAX_LEAD_MILLIS)
             : Times.UNKNOWN;
     deferredCount = 0;
   }
@@ -73,8 +87,10 @@ final class RecordDeferral {
     }
     long nowNanos = scheduler.getNanoTime();
     if (deferredCount > 0 && wakeUpNanos - nowNanos <= 0) {
-      wakeUpNanos = deadlineNanos;
-      scheduler.scheduleAction(Math.max(0, deadlineNanos - nowNanos), wakeUp);
+      // The next progress can end an extension, and so bring the deadline forward.
+      long delayNanos = Math.clamp(deadlineNanos - nowNanos, 0, TIMEOUT_NANOS);
+      wakeUpNanos = nowNanos + delayNanos;
+      scheduler.scheduleAction(delayNanos, wakeUp);
     }
   }
 

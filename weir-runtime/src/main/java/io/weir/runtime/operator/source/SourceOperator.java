@@ -166,7 +166,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       return false;
     }
     if (fusedOperator != null && !eventTime.logTimeFromValues()) {
-      deferral.startPoll(fusedOperator.getReleasedTime());
+      boolean requested = context.signals().isDraining() || (shared != null && shared.hasLimits());
+      deferral.startPoll(
+          fusedOperator.getReleasedTime(), requested ? 0 : fusedOperator.getWaitingBytes());
     }
     emitter.startPoll();
     boolean hasMore;

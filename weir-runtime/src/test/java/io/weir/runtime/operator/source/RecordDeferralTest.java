@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.source;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.protocol.concurrent.Scheduler;
@@ -15,6 +16,7 @@ final class RecordDeferralTest {
   private final List<Long> wakeUpNanos = new ArrayList<>();
   private long nowNanos = -5;
   private boolean fetching;
+  private long waitingBytes;
   private final InvocationHandler clock = (_, _, _) -> nowNanos;
   private final InvocationHandler timer =
       (_, _, arguments) -> wakeUpNanos.add(nowNanos + (long) arguments[0]);
@@ -26,9 +28,9 @@ final class RecordDeferralTest {
 
   @Test
   void defersOnlyRecordsShortlyAfterTheVersions() {
-    deferral.startPoll(Times.UNKNOWN);
+    deferral.startPoll(Times.UNKNOWN, 0);
     assertThat(deferral.shouldDefer(0)).isFalse();
-    deferral.startPoll(100);
+    deferral.startPoll(100, 0);
     assertThat(List.of(99L, 100L, 1099L, 1100L))
         .filteredOn(deferral::shouldDefer)
         .containsExactly(100L, 1099L);
@@ -45,6 +47,36 @@ final class RecordDeferralTest {
     nowNanos = wakeUpNanos.removeFirst();
     assertThat(pollRecord(101, false)).isFalse();
     assertThat(wakeUpNanos).isEmpty();
+  }
+
+  @Test
+  void defersThroughAFailoverOnceTheJoinHoldsManyRecords() {
+    long startNanos = nowNanos;
+    pollRecord(100, false);
+    nowNanos = wakeUpNanos.removeFirst();
+    assertThat(pollRecord(100, true)).isFalse();
+
+    waitingBytes = 1 << 20;
+    assertThat(pollRecord(100, false)).isTrue();
+    assertThat(List.of(99L, 30_099L, 30_100L)).filteredOn(deferral::shouldDefer).containsExactly(30_099L);
+    do {
+      nowNanos = wakeUpNanos.removeFirst();
+    } while (pollRecord(100, false));
+
+    assertThat(nowNanos - startNanos).isEqualTo(TimeUnit.SECONDS.toNanos(30));
+  }
+
+  @Test
+  void returnsToTheShortTimeoutOnceTheJoinHasReleasedItsRecords() {
+    waitingBytes = 1 << 20;
+    pollRecord(100, false);
+    waitingBytes = 0;
+    assertThat(pollRecord(101, false)).isTrue();
+
+    nowNanos = wakeUpNanos.removeFirst();
+
+    assertThat(nowNanos).isLessThan(TimeUnit.SECONDS.toNanos(1));
+    assertThat(pollRecord(101, false)).isFalse();
   }
 
   @Test
@@ -72,7 +104,7 @@ final class RecordDeferralTest {
 
   /** Returns true if a poll defers a record at time 500. */
   private boolean pollRecord(long joinTime, boolean hasMore) {
-    deferral.startPoll(joinTime);
+    deferral.startPoll(joinTime, waitingBytes);
     boolean deferred = deferral.shouldDefer(500);
     deferral.finishPoll(hasMore, () -> fetching);
     return deferred;

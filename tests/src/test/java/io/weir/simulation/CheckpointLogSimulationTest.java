@@ -288,6 +288,19 @@ final class CheckpointLogSimulationTest {
     assertThat(cluster.checkpointLogs.readCount).isZero();
   }
 
+  @SeededTest(seedCount = 3)
+  void repeatsARecoveryAtOnceAfterOneFailedReadOfTheLog(long seed) {
+    startJob(seed);
+    SimulatedNode leader = cluster.nodes.get(cluster.raft.getLeaderId());
+    leader.reachesCheckpointLogs = false;
+    restartWorkers();
+    assertThat(queue.runUntil(5000, () -> cluster.checkpointLogs.errorCount > 0)).isTrue();
+
+    leader.reachesCheckpointLogs = true;
+
+    assertThat(queue.runUntil(490, () -> getRegion().attempt() > 1)).isTrue();
+  }
+
   @Test
   void keepsItsLeaderWhileNoReplicaReachesTheLog() {
     startJob(1);

@@ -35,6 +35,7 @@ final class SimulatedCheckpointLogs {
   private int errorOdds = 1;
   int appendCount;
   int readCount;
+  int errorCount;
 
   SimulatedCheckpointLogs(EventQueue queue, CommitHistory commits) {
     this.queue = queue;
@@ -182,6 +183,7 @@ final class SimulatedCheckpointLogs {
     private void injectError() throws IOException {
       if (!node.reachesCheckpointLogs
           || (queue.getMillis() < errorsUntilMillis && queue.random.nextInt(errorOdds) == 0)) {
+        errorCount++;
         throw new IOException("injected");
       }
     }

@@ -1,5 +1,6 @@
 package io.weir.coordinator.region;
 
+import io.weir.api.io.Backoff;
 import io.weir.coordinator.commit.RootSession;
 import io.weir.coordinator.health.CommitProgress;
 import io.weir.coordinator.health.LossDetector;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers of the attempt in one version of a region's record, and the session of its root. */
 final class Attempt {
+  /** A base search that a broker's failover has ended succeeds as soon as it is repeated. */
+  private static final Backoff TRANSITION_BACKOFF = new Backoff(20, 500);
+
   private final WorkerTable workers;
   private final RegionPlacer placer;
   private final JobPlanning planning;
@@ -26,6 +30,8 @@ final class Attempt {
   private final MoveController moves;
   private final Deployer deployer;
   private final RootSession root;
+
+  private int failedTransitionCount;
 
   Attempt(
       WorkerTable workers,
@@ -69,6 +75,11 @@ final class Attempt {
 
   long getAgeMillis() {
     return migration.getAttemptMillis();
+  }
+
+  /** Counts a transition that has failed to replace the attempt, and returns the next one's delay. */
+  long recordFailedTransition() {
+    return TRANSITION_BACKOFF.computeDelayMillis(failedTransitionCount++);
   }
 
   /** Returns false for an attempt that only publishes output or tests a repair. */

@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RegionSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegionSupervisor.class);
-  private static final long TRANSITION_RETRY_MILLIS = 500;
 
   private final LeadershipPeriod period;
   private final CommitLog commitLog;
@@ -453,7 +452,7 @@ public final class RegionSupervisor {
   /** The attempt stays fenced, and a later transition replaces it. The backoff only counts it. */
   private void deferTransition(JobError error) {
     var _ = advanceBackoff(error);
-    enterFailedState(error, TRANSITION_RETRY_MILLIS);
+    enterFailedState(error, attempt.recordFailedTransition());
   }
 
   private void failAttempt(JobError error) {

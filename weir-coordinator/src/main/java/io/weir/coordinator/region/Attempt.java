@@ -77,7 +77,9 @@ final class Attempt {
     return migration.getAttemptMillis();
   }
 
-  /** Counts a transition that has failed to replace the attempt, and returns the next one's delay. */
+  /**
+   * Counts a transition that has failed to replace the attempt, and returns the next one's delay.
+   */
   long recordFailedTransition() {
     return TRANSITION_BACKOFF.computeDelayMillis(failedTransitionCount++);
   }

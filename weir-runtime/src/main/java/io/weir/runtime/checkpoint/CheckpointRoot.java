@@ -206,7 +206,8 @@ public final class CheckpointRoot {
       durablePositions = durable.positions();
       durableReferences = durable.logProgress().references();
       if (logMaintenance != null) {
-        logMaintenance.handleDurable(durable.checkpointId(), durable.logProgress());
+        logMaintenance.handleDurable(
+            durable.checkpointId(), durable.logProgress(), durable.summary().sizeBytes());
       }
       handleDurable(durable.checkpointId(), durable.summary(), durable.requested());
     } else if (message instanceof TreeMessage.Request next

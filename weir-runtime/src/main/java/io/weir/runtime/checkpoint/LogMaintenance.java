@@ -16,11 +16,11 @@ import org.slf4j.LoggerFactory;
 final class LogMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogMaintenance.class);
   private static final long MAX_CONSOLIDATION_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long TRIM_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final CheckpointContext context;
   private final LongSupplier durableId;
   private final CheckpointLogTrimmer trimmer;
+  private final TrimSchedule trimSchedule;
   private final int consolidationInterval;
   private final NavigableMap<Long, Long> firstRecordIdsByCheckpoint = new TreeMap<>();
   private long consolidationId;
@@ -31,11 +31,11 @@ final class LogMaintenance {
   private long storedId;
 
   private long collectableId;
-  private boolean trimming;
 
   LogMaintenance(CheckpointContext context, LongSupplier durableId) {
     this.context = context;
     this.durableId = durableId;
+    trimSchedule = new TrimSchedule(context.scheduler().getNanoTime());
     trimmer = context.storage().openLogTrimmer(context.deployment().job());
     consolidationInterval = CheckpointLogs.readConsolidationInterval(context.deployment().job());
   }
@@ -54,7 +54,8 @@ final class LogMaintenance {
     return true;
   }
 
-  void handleDurable(long checkpointId, LogProgress progress) {
+  void handleDurable(long checkpointId, LogProgress progress, long sizeBytes) {
+    trimSchedule.recordAppend(sizeBytes);
     consolidating = progress.consolidating();
     if (progress.consolidatedId() == consolidationId) {
       storedId = consolidationId;
@@ -67,8 +68,7 @@ final class LogMaintenance {
     Map<Long, Long> committed = firstRecordIdsByCheckpoint.headMap(checkpointId, true);
     long firstRecordId = committed.getOrDefault(checkpointId, 0L);
     committed.clear();
-    if (!trimming) {
-      trimming = true;
+    if (trimSchedule.tryStartTrim(context.scheduler().getNanoTime())) {
       context.scheduler().executeBlocking(() -> trimLog(firstRecordId));
     }
   }
@@ -91,6 +91,6 @@ final class LogMaintenance {
           context.deployment().job().name(),
           exception.toString());
     }
-    context.scheduleAction(TRIM_PAUSE_NANOS, () -> trimming = false);
+    context.mailbox().execute(() -> trimSchedule.finishTrim(context.scheduler().getNanoTime()));
   }
 }

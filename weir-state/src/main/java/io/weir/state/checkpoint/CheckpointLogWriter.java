@@ -28,6 +28,11 @@ public final class CheckpointLogWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLogWriter.class);
   private static final long APPEND_TIMEOUT_MILLIS = 150;
 
+  /** A timeout doubles the writes, and the store takes long for a large record too. */
+  private static final int RECORD_BYTES_PER_TIMEOUT_MILLI = 4000;
+
+  private static final int MAX_TIMED_BYTES = 2_000_000;
+
   /**
    * The sizes that follow from a worker's memory.
    *
@@ -184,7 +189,10 @@ public final class CheckpointLogWriter {
     LogChain.Entry entry = chain.createEntry(request.checkpointId(), object);
     byte[] record = entry.content().toBytes();
     byte[] whole = request.consolidates() ? object.toBytes() : null;
-    if (log.tryAppend(name, entry.firstId(), record, APPEND_TIMEOUT_MILLIS)) {
+    long timeoutMillis =
+        APPEND_TIMEOUT_MILLIS
+            + Math.min(record.length, MAX_TIMED_BYTES) / RECORD_BYTES_PER_TIMEOUT_MILLI;
+    if (log.tryAppend(name, entry.firstId(), record, timeoutMillis)) {
       chain.confirmEntry(entry);
       finishInLog(request, object, whole, entry.firstId(), record.length);
       return CompletableFuture.completedFuture((long) record.length);

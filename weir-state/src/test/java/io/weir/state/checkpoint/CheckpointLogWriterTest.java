@@ -42,6 +42,7 @@ final class CheckpointLogWriterTest {
     int creationCount;
     boolean exists;
     boolean failsNextAppend;
+    long lastTimeoutMillis;
 
     @Override
     public Range ensureLog() {
@@ -59,6 +60,7 @@ final class CheckpointLogWriterTest {
     @Override
     public void appendObject(String name, byte[] content, long timeoutMillis) throws IOException {
       records.add(Map.entry(name, content));
+      lastTimeoutMillis = timeoutMillis;
       if (!exists || failsNextAppend) {
         failsNextAppend = false;
         throw new IOException("injected");
@@ -154,6 +156,16 @@ final class CheckpointLogWriterTest {
       commitCheckpoint();
     }
     assertThat(log.records).isNotEmpty();
+  }
+
+  @Test
+  void waitsLongerForTheAppendOfALargeRecord() throws IOException {
+    assertThat(log.lastTimeoutMillis).isEqualTo(150);
+    blobs.add(storage.createBlob(new byte[60_000]));
+
+    commitCheckpoint();
+
+    assertThat(log.lastTimeoutMillis).isEqualTo(165);
   }
 
   @Test

@@ -63,7 +63,8 @@ final class FetchOrder {
               ? cursor.awaitsValidation()
                   || cursor.isScanning()
                   || (hasCapacity
-                      && !cursor.paused && !cursor.suspended
+                      && !cursor.paused
+                      && !cursor.suspended
                       && (!isAhead(cursor) || isOverdue(cursor, nowNanos)))
               : nowNanos - cursor.retryNanos >= 0;
       if (due && !cursor.fetching) {
@@ -125,7 +126,8 @@ final class FetchOrder {
     long time = Long.MAX_VALUE;
     for (PartitionCursor cursor : readable) {
       if (cursor.failure == null
-          && !cursor.paused && !cursor.suspended
+          && !cursor.paused
+          && !cursor.suspended
           && !(cursor.fetching && isLate(cursor, nowNanos))) {
         time = Math.min(time, cursor.estimateNextTime());
       }

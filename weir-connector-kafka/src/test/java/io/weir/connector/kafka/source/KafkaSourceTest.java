@@ -137,7 +137,8 @@ final class KafkaSourceTest {
         var reader = new TestReader(createSource(topic), 0, 0)) {
       reader.minDeferredTimestamp = 100_000;
       for (long time = 0; time < 20_000; time++) {
-        var _ = producer.send(new ProducerRecord<>(topic, 0, 100_000 + time, null, "x".repeat(1000)));
+        var _ =
+            producer.send(new ProducerRecord<>(topic, 0, 100_000 + time, null, "x".repeat(1000)));
         var _ = producer.send(new ProducerRecord<>(topic, 1, time, null, "y"));
       }
       producer.flush();

@@ -62,7 +62,8 @@ final class RecordDeferral {
     }
     boolean extended = waitingBytes > MAX_WAITING_BYTES;
     deadlineNanos =
-        progressNanos + (extended ? TimeUnit.MILLISECONDS.toNanos(EXTENDED_LIMIT_MILLIS) : TIMEOUT_NANOS);
+        progressNanos
+            + (extended ? TimeUnit.MILLISECONDS.toNanos(EXTENDED_LIMIT_MILLIS) : TIMEOUT_NANOS);
     maxDeferredTime =
         deadlineNanos - nowNanos > 0
             ? Times.addMillis(releasedTime, extended ? EXTENDED_LIMIT_MILLIS : MAX_LEAD_MILLIS)

@@ -1,6 +1,5 @@
 package io.weir.runtime.operator.source;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.protocol.concurrent.Scheduler;
@@ -10,6 +9,7 @@ import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 final class RecordDeferralTest {
@@ -58,7 +58,9 @@ final class RecordDeferralTest {
 
     waitingBytes = 1 << 20;
     assertThat(pollRecord(100, false)).isTrue();
-    assertThat(List.of(99L, 30_099L, 30_100L)).filteredOn(deferral::shouldDefer).containsExactly(30_099L);
+    assertThat(List.of(99L, 30_099L, 30_100L))
+        .filteredOn(deferral::shouldDefer)
+        .containsExactly(30_099L);
     do {
       nowNanos = wakeUpNanos.removeFirst();
     } while (pollRecord(100, false));

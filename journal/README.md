@@ -79,6 +79,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The output of a window close](window-close.md)
 - [The CPU time of a window close](close-cost.md)
 - [Speculative firing](speculative-firing.md)
+- [The alert worker's cores](alert-worker.md)
 - [A cold worker](cold-start.md)
 - [Compact batches](compact-batches.md)
 - [The shuffle into windows](deferred-frames.md)

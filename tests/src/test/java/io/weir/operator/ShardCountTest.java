@@ -1,5 +1,6 @@
 package io.weir.operator;
 
+import io.weir.protocol.job.RegionRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
@@ -119,6 +120,27 @@ final class ShardCountTest {
                 .<Item>process("sum", Item.class, (_, sum, context) -> context.emit(new Item(sum)))
                 .writeTo("output", new AdjustableSink(8, partitionCount));
     assertThat(getShardCount(createPlan(job, parallelism, null))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "6, 2", "8, 4", "128, 8"})
+  void givesADeclaredRegionHalfOfItsParallelism(int maxParallelism, int expected)
+      throws IOException {
+    Job job =
+        (graph, _) -> {
+          var items = graph.readFrom("input", FileSource.readOnce(directory, FORMAT));
+          items.writeTo("urgent", new AdjustableSink(8, 64));
+          items.writeTo("other", FileSink.of(directory.resolve("output"), FORMAT));
+          graph.addRegion("urgent", "urgent").setMaxParallelism(maxParallelism);
+        };
+    Files.writeString(directory.resolve("input.csv"), "key\n");
+    var spec =
+        new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), 16)
+            .withRegion("job-1.urgent.0", new RegionRole("urgent", List.of("input")));
+    JobPlan plan =
+        new Planner(new PhysicalGraph(job, Map.of(), "urgent"), spec, null)
+            .createPlan(16, (_, _) -> TransportScope.CLUSTER);
+    assertThat(getShardCount(plan)).isEqualTo(expected);
   }
 
   @Test

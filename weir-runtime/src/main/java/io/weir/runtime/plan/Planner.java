@@ -215,7 +215,7 @@ public final class Planner {
               .orElse(
                   Math.min(
                       ShardCounts.computeDefaultCount(graph, index, partitionCount, vertices),
-                      Integer.highestOneBit(getRegionLimit())));
+                      ShardCounts.computeRegionLimit(getRegionLimit())));
       parallelism = write.sink().withDefaultShardCount(defaultShardCount).getShardCount();
     }
     checkRange(id, "parallelism", parallelism, MAX_PARALLELISM);

@@ -15,6 +15,15 @@ final class ShardCounts {
   private ShardCounts() {}
 
   /**
+   * Returns the most default shards in a region with {@code maxParallelism}. A shard does less for
+   * each record than its producers, and costs a transaction in each of the region's frequent
+   * checkpoints. See journal/alert-worker.md.
+   */
+  static int computeRegionLimit(int maxParallelism) {
+    return Integer.highestOneBit(Math.ceilDiv(maxParallelism, 2));
+  }
+
+  /**
    * Returns a power of two, so that shards share the usual partition counts evenly. For bursts, it
    * adds shards only while each has partitions of its own. {@code vertices} must have the sink's
    * producers.

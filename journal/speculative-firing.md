@@ -43,3 +43,28 @@ A call with results for several shards makes any repair of its range a whole one
 
 **Memory.** The cache has 70 bytes per key, 185 MB on each of the three workers. That is nearly half of their old generation, and as ordinary state memory it would have evicted the open windows.
 It uses the quarter of the state budget above the pressure threshold, which is otherwise free until a flush.
+
+## Result
+
+The same machine type and load, with `--duration 52`, unverified output, and speculation at full speed. The builds also differ in other changes of that day.
+
+| ms since the close: half, 90%, all | first close | later close |
+| --- | --- | --- |
+| speculation has ended | -2,100, -1,974, -1,953 | -2,881, -2,668, -2,664 |
+| the watermark arrives | 205, 255, 267 | 63, 83, 84 |
+| all ranges are released | 796, 834, 850 | 632, 659, 663 |
+| the last of 4 and 5 checkpoints is written | 1,135, 1,140, 1,140 | 821, 830, 830 |
+| published | 2,215, 2,260, 2,260 | 1,744, 1,834, 1,834 |
+| the consumer has the last window | 2,321 | 1,882 |
+| that figure in all runs | 2,241, 2,321, 2,498, 2,510, 2,893 | 1,787, 1,882, 2,433 |
+| and before | 3,044, 3,201 | 2,022, 2,123, 2,227, 2,252, 2,288, 4,039 |
+
+**The target is still missed, and the bottleneck has moved to the broker.** All output is committed after 0.8 to 1.4 s. Each shard then needs 0.3 to 0.5 s for each 8 MB, which is 1.3 to 1.8 µs per record.
+The topic has 8 partitions, and Kafka decompresses and validates a partition's batches one at a time, under its log's lock. The broker also shares 16 vCPUs with the load generator and the consumer.
+
+At full speed, the tasks took all cores for 1.3 to 2.3 s, beside the alert region. They now spread their ranges over 70% of the lead.
+
+### Wrong guesses
+
+- The estimate was 1.1 s. It counted 0.15 to 0.45 µs per record for the broker, from a profile, and divided that among all its cores instead of the partitions.
+- A release was to take 0.25 µs per window. It takes 0.65 of a task's time, and about 1.1 in a first close, whose list appends no speculation has compiled.

@@ -1,6 +1,5 @@
 package io.weir.operator;
 
-import io.weir.protocol.job.RegionRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
@@ -18,6 +17,7 @@ import io.weir.connector.file.FileSink;
 import io.weir.connector.file.FileSource;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;

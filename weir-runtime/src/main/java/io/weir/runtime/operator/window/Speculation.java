@@ -26,7 +26,8 @@ record Speculation(
         : new Speculation(setup, panes, edges, leadMillis);
   }
 
-  SpeculativeFiring startFiring(Window window, KeyedEmitter functionContext) {
-    return new SpeculativeFiring(setup, window, panes, functionContext, edges);
+  SpeculativeFiring startFiring(Window window, long watermark, KeyedEmitter functionContext) {
+    return new SpeculativeFiring(
+        setup, window, window.end() - watermark, panes, functionContext, edges);
   }
 }

@@ -3,9 +3,11 @@ package io.weir.runtime.operator.window;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.Window;
+import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OutputCapture;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.runtime.pacing.SpeculationRule;
 import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import java.util.ArrayList;
@@ -35,7 +37,8 @@ final class SpeculativeFiring {
   private static final int MIN_CHANGE_LIMIT = 64;
 
   final Window window;
-  private final String vertexId;
+  private final OperatorContext context;
+  private final SpeculationRule rule;
   private final StateTable table;
   private final KeyedEmitter functionContext;
   private final OutputCapture.Edges edges;
@@ -43,17 +46,22 @@ final class SpeculativeFiring {
   private final CallReader releasedCalls = new CallReader();
   private final List<Segment> segments = new ArrayList<>();
   private boolean growing;
+  private long resumeNanos;
   private long partCount;
   private long changeCount;
 
+  /** {@code remainingMillis} is the distance from the watermark to the end of {@code window}. */
   SpeculativeFiring(
       KeyedSetup setup,
       Window window,
+      long remainingMillis,
       AccumulatorPanes panes,
       KeyedEmitter functionContext,
       OutputCapture.Edges edges) {
     this.window = window;
-    vertexId = setup.context().vertex().id();
+    context = setup.context();
+    resumeNanos = context.scheduler().getNanoTime();
+    rule = new SpeculationRule(resumeNanos, remainingMillis);
     this.functionContext = functionContext;
     this.edges = edges;
     table = panes.getTables().getFirst().unpacked;
@@ -62,9 +70,9 @@ final class SpeculativeFiring {
     growing = !table.isPolled(window.start());
   }
 
-  /** Takes one step before the close, and returns false if none was left. */
+  /** Takes one step before the close, and returns false if none was due. */
   boolean computeNext() {
-    if (!growing) {
+    if (!growing || context.scheduler().getNanoTime() - resumeNanos < 0) {
       return false;
     }
     if (builder.getSegment() == null) {
@@ -75,9 +83,11 @@ final class SpeculativeFiring {
     if (!growing) {
       LOGGER.debug(
           "vertex={} speculated segmentCount={} partCount={}",
-          vertexId,
+          context.vertex().id(),
           segments.size(),
           partCount);
+    } else if (builder.getSegment() == null) {
+      scheduleNextSegment();
     }
     return true;
   }
@@ -124,6 +134,14 @@ final class SpeculativeFiring {
     discarded.forEach(Segment::releaseBytes);
     discarded.clear();
     growing = false;
+  }
+
+  private void scheduleNextSegment() {
+    resumeNanos = rule.computeResumeNanos(getLastOrder(segments.size() - 1) / 0x1p63);
+    long delayNanos = resumeNanos - context.scheduler().getNanoTime();
+    if (delayNanos > 0) {
+      context.scheduler().scheduleAction(delayNanos, context.wakeUp());
+    }
   }
 
   private void runBuilder() {

@@ -155,7 +155,7 @@ final class WindowOperator implements Operator {
         && watermarks.getMinimum()
             >= Times.subtractMillis(nextWindow.end(), speculation.leadMillis())
         && findPackedPort() < 0) {
-      speculative = speculation.startFiring(nextWindow, functionContext);
+      speculative = speculation.startFiring(nextWindow, watermarks.getMinimum(), functionContext);
     }
     return speculative != null && speculative.computeNext();
   }

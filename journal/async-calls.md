@@ -28,3 +28,16 @@ When state moves between regions, a join's records without a stamp get one. The 
 - Finished calls do not count against the concurrency, or one slow call would idle all others. They count against 16 times the concurrency and against the task's memory budget.
 - A call that waits for a retry does count, so an outage admits no further records.
 - The credit window follows a task's rate per active time, and this task is idle while it waits. It would have grown to its maximum, which is seconds of calls. Time in which input waits for the service now counts as active.
+
+## The delay behind the shuffle
+
+Beside Flink, the worst gap was the time from the end of a call to its visible result: a median of 0.8 to 1.9 s against 0.15 s, with 8 tasks of concurrency 20 and a backlog (`calls-small` of [the comparison](../docs/benchmarks/calls-and-timers.md), on 4 busy cores).
+A keyed sink publishes an offset once every task has passed it. Each channel had a credit of at least 16 KiB, and 64 KiB at first, which is seconds of calls, and the tasks were at different positions in theirs.
+
+| least window of a channel | calls/s | median delay | 99th percentile |
+| --- | --- | --- | --- |
+| 16 KiB, 64 KiB at first | 3,150 | 1,863 ms | 5,844 ms |
+| 1 KiB | 3,057 and 3,054 | 189 ms | 337 ms |
+
+The smaller window costs 3% of the rate, probably since a full channel now stops the source while another task has free capacity. With concurrency 1,000 the rate sets the window, and nothing changed.
+What remains against Flink's 125 ms is that wait for the slowest task, which a job without a shuffle does not have.

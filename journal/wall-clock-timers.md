@@ -42,3 +42,15 @@ The price: a restart cannot be told from an outage of the log, so it delays alar
 ## What a shared source lacked
 
 `LimitedReader` did not forward `fetchEndOffset`, since only idle timeouts used it and regions cannot share those. Its default would have declared an unreachable log as read.
+
+## The delay of an alarm
+
+In `timers-small` of [the comparison](../docs/benchmarks/calls-and-timers.md), on 4 busy cores, the median from a timer's time to its visible result was 352 ms in the one timed run, against Flink's 200 ms.
+
+| change | medians of successive runs |
+| --- | --- |
+| A probe every 100 ms instead of 200, a flush for each new mark, and a wake-up for a mark that arrives between two checks | 425 and 311 ms: no gain. Kafka's reader pauses for 100 ms after each answer, so a probe that follows at once waits there with its old time. |
+| The next probe starts 110 ms after the answer | 502, 338, 302, 239 and 283 ms; 283, 207 and 211 ms in the published runs |
+
+The runs get faster as the JIT compiler proceeds, by more than these changes gain, so their separate effects are not established. The function waits for the oldest probe of all source tasks, which is up to 110 ms.
+Only a higher request rate at the brokers would shorten that.

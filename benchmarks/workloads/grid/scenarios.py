@@ -239,7 +239,7 @@ SCENARIOS = {
     "workers-restarted": define_operations("all four workers restart, one by one", *(f"restart:worker-{number}" for number in range(1, 5))),
     "rescale": define_operations("the parallelism changes to 24", "rescale:24"),
     "job-upgrade": define_operations("the job gets another JAR", "upgrade"),
-    "rolling-upgrade": Scenario("Weir is upgraded, with a killed alert worker and the way back", measure_rolling_upgrade, seconds=180),
+    "rolling-upgrade": Scenario("Weir is upgraded, with a killed alert worker and the way back", measure_rolling_upgrade, seconds=200),
     "no-fault": define_rollback_count("nothing happens", lambda _: "none@30", rate=100_000, seconds=1800),
     "busy-cores": define_rollback_count("another process spins on every core", lambda _: "busy@30", rate=100_000, seconds=1800),
     "short-pauses": define_rollback_count("the alert worker pauses for 300 ms, every 7 s",

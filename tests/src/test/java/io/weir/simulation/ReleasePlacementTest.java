@@ -44,7 +44,7 @@ final class ReleasePlacementTest {
   }
 
   @Test
-  void movesEachRegionOnceWhenTheNewWorkersHaveAsManyThreads() {
+  void movesTheSmallRegionLastOnceTheNewWorkersHaveAsManyThreads() {
     addWorkers(Release.CURRENT, 3);
     cluster.advanceClock(60_000);
     assertThat(listAttempts()).containsExactly(1, 1);
@@ -53,11 +53,13 @@ final class ReleasePlacementTest {
         .containsOnly(Exclusion.OTHER_RELEASE);
 
     addWorkers(Release.CURRENT, 1);
-    cluster.advanceClock(3000);
-    assertThat(listReleases()).containsExactly(EARLIER, Release.CURRENT);
+    cluster.advanceClock(14_000);
+    assertThat(listReleases()).containsExactly(Release.CURRENT, EARLIER);
     cluster.advanceClock(60_000);
     assertThat(listReleases()).containsOnly(Release.CURRENT);
-    assertThat(listAttempts()).containsExactly(3, 2);
+    assertThat(listAttempts())
+        .as("main has also left the small region's worker")
+        .containsExactly(4, 3);
   }
 
   @Test
@@ -86,8 +88,8 @@ final class ReleasePlacementTest {
     NodeAddress standby = getAlerts().standbys().getFirst();
     addWorkers(Release.CURRENT, 4);
     cluster.workers.stream().skip(4).forEach(worker -> worker.warmUpMillis = 8000);
-    cluster.advanceClock(3000);
-    assertThat(listAttempts()).containsExactly(1, 1);
+    cluster.advanceClock(19_000);
+    assertThat(listAttempts()).containsExactly(2, 1);
     cluster.nodes.get(getAlertWorker().id()).killNode();
     cluster.advanceClock(900);
     assertThat(getAlertWorker()).isEqualTo(standby);

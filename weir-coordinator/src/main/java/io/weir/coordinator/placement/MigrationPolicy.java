@@ -31,6 +31,9 @@ public final class MigrationPolicy {
   /** A small region catches up for this long before another region moves without a failure. */
   private static final long CATCH_UP_MILLIS = 5000;
 
+  /** How long new workers run a job's wide regions before a small one follows to their release. */
+  private static final long COMPILATION_MILLIS = 15_000;
+
   /** The check visits every worker and task, and commits wait for it in the mailbox. */
   private static final long POOL_CHECK_MILLIS = 1000;
 
@@ -42,6 +45,9 @@ public final class MigrationPolicy {
   private final RegionThrottle throttle;
   private final long startMillis;
   private long nextPoolCheckMillis;
+
+  /** When the regions that change their release before this one were first seen on the new one. */
+  private long predecessorMoveMillis = Long.MAX_VALUE;
 
   public MigrationPolicy(
       WorkerTable workers,
@@ -144,18 +150,25 @@ public final class MigrationPolicy {
   }
 
   /**
-   * Small regions go first, since the placement of the others depends on theirs. A new attempt has
-   * no checkpoint yet that its successor could prepare.
+   * A small region goes last, once the job's other regions have made the new workers compile its
+   * code. A new attempt has no checkpoint yet that its successor could prepare.
    */
   private boolean mustChangeRelease() {
     Release release = workers.findAvailableRelease();
-    return !members.getFirst().release().equals(release)
+    if (members.getFirst().release().equals(release)) {
+      return false;
+    }
+    List<Deployment> predecessors =
+        RegionPlacer.isSmall(deployment) ? placer.listWideSiblings(deployment.job()) : List.of();
+    boolean predecessorsMoved =
+        predecessors.stream()
+            .allMatch(other -> other.placement().workers().getFirst().release().equals(release));
+    long nowMillis = workers.getMillis();
+    predecessorMoveMillis =
+        predecessorsMoved ? Math.min(predecessorMoveMillis, nowMillis) : Long.MAX_VALUE;
+    return (predecessors.isEmpty() || predecessorMoveMillis <= nowMillis - COMPILATION_MILLIS)
         && getAttemptMillis() > CATCH_UP_MILLIS
-        && new HashSet<>(workers.listCompatible(deployment)).containsAll(members)
-        && (RegionPlacer.isSmall(deployment)
-            || placer.listSmallSiblings(deployment.job()).stream()
-                .flatMap(sibling -> sibling.placement().workers().stream())
-                .allMatch(worker -> worker.release().equals(release)));
+        && new HashSet<>(workers.listCompatible(deployment)).containsAll(members);
   }
 
   private boolean isSmallSiblingCatchingUp() {

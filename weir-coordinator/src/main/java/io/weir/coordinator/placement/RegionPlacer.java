@@ -121,24 +121,23 @@ public final class RegionPlacer {
 
   /** Returns the deployments of the job's small regions other than {@code spec}. */
   public List<Deployment> listSmallSiblings(JobSpec spec) {
-    return streamDeployments()
-        .filter(
-            other ->
-                other.job().name().equals(spec.name())
-                    && !other.job().id().equals(spec.id())
-                    && isSmall(other))
-        .toList();
+    return streamSiblings(spec).filter(RegionPlacer::isSmall).toList();
+  }
+
+  /** Returns the deployments of the job's regions that are not small, other than {@code spec}. */
+  List<Deployment> listWideSiblings(JobSpec spec) {
+    return streamSiblings(spec).filter(other -> !isSmall(other)).toList();
   }
 
   /** Returns the deployments of the job's declared regions other than {@code spec}. */
   List<Deployment> listDeclaredSiblings(JobSpec spec) {
+    return streamSiblings(spec).filter(other -> other.job().region().isDeclared()).toList();
+  }
+
+  private Stream<Deployment> streamSiblings(JobSpec spec) {
     return streamDeployments()
         .filter(
-            other ->
-                other.job().name().equals(spec.name())
-                    && !other.job().id().equals(spec.id())
-                    && other.job().region().isDeclared())
-        .toList();
+            other -> other.job().name().equals(spec.name()) && !other.job().id().equals(spec.id()));
   }
 
   /** Returns those of {@code workers} that a region which is not small can use. */

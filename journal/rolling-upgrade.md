@@ -29,4 +29,17 @@ An upgrade of Weir stopped all nodes, which delayed alerts by 66 s, and had no w
 Two things were wrong at first. Standbys came from the offered workers, so a region that was about to move had none; they now come from the region's own release.
 And a region that had just failed over to its standby moved at once, cold, because an attempt without a checkpoint has nothing to prepare. It now runs for 5 s first.
 
-Wide regions wait for the job's small ones. Their placement avoids the small regions' workers, so moving together would cost them a second rollback.
+## The order of the regions
+
+The small regions first moved first: the wide ones avoid their workers, and so needed only one move. But the alerts then started on workers that had never run the job, and the preparation's dry run did not make up for that.
+They now follow 15 s after the wide regions, which costs those a second prepared move.
+
+These are the largest alert delays in ms of `benchmarks/scenario rolling-upgrade --phase-wait 0`, at 500,000 readings/s on an idle machine with 32 cores. Each row is one run, with exact output.
+
+| order | new coordinators | new workers | killed alert worker | way back | upgrade again | finalization | rollbacks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| small regions first | 750 | **1,020** | 481 | 781 | 744 | 144 | 8 |
+| small regions last | 762 | 513 | 519 | 825 | 884 | 154 | 11 |
+
+What remains is the restart of the coordinators: 670 to 880 ms at most restarts in the two later steps, where a killed leader alone costs about 370 ms. A leader does not hand over before it stops, and its successor may have started seconds before. Neither cause was measured by itself.
+Neither was a large state, whose preparation can outlast its limit of 30 s.

@@ -86,3 +86,14 @@ Not solved: keyed state is flushed only to the store, so its deltas accumulate d
 
 With a store that was silent for 40 s, a pause of the leader for 5 s cost 5,067 ms on four cores, and the output was exact. The election followed 2.6 s after the store's return, and cost 128 ms.
 Meanwhile the replicated log gets no commits, so a truncation of the topic in that time is detected only through the sinks' progress. A single coordinator elects itself again at once, and its adoption waits for the store.
+
+## A zone fails in a storm
+
+On real machines, the topic's leader was in the lost zone. The first read ended when Kafka fenced that broker, the next began 500 ms later, and it took 2.6 s.
+The leader's three collections in that time suggest that it read tens of megabytes: the topic held a second of the storm's records. No request was traced.
+
+- A failed transition is repeated after 20 ms, and the delay doubles up to 500 ms.
+- The root also trims after each 2 MiB of appends.
+- An append's timeout of 150 ms expired 58 times in that storm, and each expiry wrote the record twice. It now grows with the record.
+
+None was timed alone. Not built: reading only a suffix. A record that refers to its predecessor proves that the predecessor was confirmed, so all later checkpoints follow it in the log. But a storm's records need not refer to each other.

@@ -28,7 +28,19 @@ But that machine mostly used under 5 of its 8 cores, and the region's checkpoint
 The region's 32 tasks had equal shares of the buffer memory, and a reader could defer a third of its share: 650 kB, or about 65 ms of readings. Each later heartbeat moved the rest into the join's state.
 A joining source of a declared region now has eight times the share of another task, and may defer all of it: 5.7 MB there.
 
-Not built: pausing the fetches at the limit. The readings would then cross the network only after the heartbeat, and one partition's deferred batches could block another's readable ones.
+## Versions that stall
+
+On three zones of real machines, the loss of a zone delayed the alerts by 14.5 s, and the input's acknowledgment by 4.1 s. A partition of the feeder events had lost its broker. After 750 ms, all 2 million readings/s moved into the join's state,
+and the region wrote checkpoints of 100 to 331 MB that took 3 to 6 s each.
+
+| option | finding |
+| --- | --- |
+| a timeout of 30 s | A job whose versions are merely quiet would get its rejects and other branches that late, even at a rate at which its checkpoints are small. The byte limit would also end the deferral within a second. |
+| a low limit of the join's waiting bytes, which pauses the task | One partition that is ahead would block the readable records of the others. |
+| **both limits rise to 30 s once the join holds 128 KiB** | Chosen. A slow source behaves as before. The reader stops fetching a partition with a deferred record once half of its memory for them is used, and the other half takes the fetches in flight. |
+
+The suspended partitions' lag is not readable, so the throttle and the controller see no overload. A stop or a cut uses the short limits.
+At 100,000 readings/s on four cores, a stall of 7 s left the alert region's checkpoints at 50 kB or less. [Failure benchmarks](../docs/benchmarks/failures.md) has the scenario `feeder-stalled`.
 
 ## A failed comparison
 

@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.ToLongFunction;
 import io.weir.api.Aggregation;
 import io.weir.api.EventTime;
 import io.weir.api.Windows;
@@ -127,8 +128,30 @@ final class ZoneRulesChangeTest {
     checkCounts(5);
   }
 
+  /** While records keep arriving, only the senders' combiners have the day's accumulator. */
+  @SeededTest(seedCount = 4)
+  void refusesOtherBoundsForADayThatOnlyTheSendersHold(long seed) {
+    createScenario(seed, _ -> computeTime(3));
+    scenario.appendReadingsContinuously(5);
+    scenario.submitJob(Map.of());
+    scenario.advanceClock(2000);
+    installRulesWithShortDay(0);
+    waitForFailure("would be from");
+
+    var _ = scenario.updateJob(Map.of());
+
+    waitForFailure("give other bounds");
+  }
+
   /** Leaves the second day open. */
   private void startJob(long seed) {
+    createScenario(seed, item -> computeTime(item.id()));
+    scenario.submitJob(Map.of());
+    appendItemsUntil(7);
+    waitForDays(1);
+  }
+
+  private void createScenario(long seed, ToLongFunction<Item> timeFunction) {
     INSTALLED_RULES.set(FORMER_RULES);
     scenario =
         new UpdateScenario(
@@ -141,7 +164,7 @@ final class ZoneRulesChangeTest {
                             "readings",
                             scenario.readings,
                             EventTime.<Item>withBoundedDisorder(
-                                    item -> computeTime(item.id()), Duration.ZERO)
+                                    timeFunction, Duration.ZERO)
                                 .withoutJumpConfirmation())
                         .windowAll(Windows.calendarDays(ZoneId.of(ZONE_ID)))
                         .aggregate(Aggregation.count())
@@ -153,9 +176,6 @@ final class ZoneRulesChangeTest {
                     "counts",
                     DayCount.class));
     scenario.cluster.expectedErrors.add("zone=" + ZONE_ID);
-    scenario.submitJob(Map.of());
-    appendItemsUntil(7);
-    waitForDays(1);
   }
 
   /** Four items for each day of UTC, of which the last is at 23:30. */

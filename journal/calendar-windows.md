@@ -33,3 +33,8 @@ A window must know which keys to emit first, and which have changed since, throu
 
 The table's namespace is the due time, since nothing may write to a namespace while it is drained. Early results have the operator's output time as their log time, so a sink that sorts by log time neither holds nor reorders them.
 Discarding an early function's writes was rejected: a function that appends to its history and reads it back would silently see another history than in its final call.
+
+## Speed
+
+[The manual](../docs/guide/metering.md#figures) has the figures. The edge's pacing first assumed a close every 15 minutes. With the exact ends, `days` went from 5.99 (4.34-6.45) to 4.92 (4.90-6.66) million events per CPU-second on a busy machine: no measurable gain, and it stays because it shares `WindowBounds`.
+The open gap is a wait of about 4 s in half of the small replays whose event time advances by a day each second, with fixed and with calendar windows. The CPU is mostly idle in it. The alignment of sources, whose minimum lead is 30 s of event time, is the first suspect, and has not been examined.

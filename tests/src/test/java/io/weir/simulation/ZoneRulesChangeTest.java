@@ -2,7 +2,6 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.ToLongFunction;
 import io.weir.api.Aggregation;
 import io.weir.api.EventTime;
 import io.weir.api.Windows;
@@ -24,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -163,8 +163,7 @@ final class ZoneRulesChangeTest {
                         .readLog(
                             "readings",
                             scenario.readings,
-                            EventTime.<Item>withBoundedDisorder(
-                                    timeFunction, Duration.ZERO)
+                            EventTime.<Item>withBoundedDisorder(timeFunction, Duration.ZERO)
                                 .withoutJumpConfirmation())
                         .windowAll(Windows.calendarDays(ZoneId.of(ZONE_ID)))
                         .aggregate(Aggregation.count())

@@ -223,9 +223,7 @@ By the medians, a reading takes 2% more CPU time, and in the pair with the least
 | cold | 338, 361, 360 | 272, 320, 307 | 1.17 | 357, 396, 426 | 274, 314, 352 | 1.26 |
 | warm | 501, 499, 543 | 323, 363, 374 | 1.38 | 511, 511, 545 | 381, 355, 418 | 1.34 |
 
-The live load takes a third less CPU time than in 0.3.0, but the warm replay gained nothing, and the cold ranges overlap. The cause was not investigated.
-The last warm run took 1,834 ns per reading. Its largest groups of threads took 502 ns (the loops of `main`), 212 (the alert worker's priority threads), 132 (compilers), 82 (Kafka fetches) and 42 (garbage collection).
-All listed groups explain only 1,060 ns. The list omits groups below 5 ns and threads that ended before the replay did, so start there.
+The live load takes a third less CPU time than in 0.3.0, but the warm replay gained nothing, and the cold ranges overlap. [Its profile](replay-profile.md) has every term.
 
 ## The replays before release 0.3.0
 

@@ -36,4 +36,20 @@ Removing that check had gained nothing with any widths. With constant offsets it
 The first version sampled again after 65,000 other documents, which 1% of them reach every few seconds, and each time discarded the compiled loop. It now samples all documents, and keeps a width while 13 in 16 have it.
 A `ThreadLocalRandom` for that cost 9 ns in the job, where it was not inlined, and nothing in the loop. A hash of the document's position and end has replaced it.
 
+## Nested records and decimals
+
+Only a flat document of strings and integers took the compact decoder, so JSON was 47% of Nexmark's query 2 over Kafka. A nested record of that form now has its own compact decoder, which starts at the reader's position.
+A decimal of up to 15 characters is the quotient of two exact numbers, which is rounded correctly, and needs no string for `Double.parseDouble`.
+
+In ns per document, the lowest of 600 rounds in each of two runs. The three variants ran at the same time on a busy machine.
+
+| document | before | now | with decimals and booleans in the compact decoder |
+| --- | --- | --- | --- |
+| a Nexmark bid inside its event | 173, 196 | 133, 153 | 138, 146 |
+| an id, a time, two short decimals and a boolean | 217, 228 | 102, 103 | 82, 84 |
+| the same with one decimal of 16 or 17 digits | 427, 489 | 376, 399 | 439, 478 |
+
+The last column is `experiments/compact-decimals.patch`. It was not kept: programs often print all digits of a double, and such a document then fails in two compact decoders first.
+Those long decimals remain slow, since they take the JDK's parser.
+
 **Not tried:** vector instructions. The fields are 4 to 13 bytes long, so one or two 8-byte words already cover each.

@@ -70,7 +70,6 @@ The live job with 8 million meters was not timed with these changes alone.
 
 | term | cost | why it stays |
 | --- | --- | --- |
-| the delta | about 45 ns per reading, of which packing is 60% | It has no single hot spot. Packing from the table's pages would save an estimated 15. |
-| the merge in a scratch array | an estimated 15 ns | Generated code would have to write native memory unchecked. |
+| the delta | see [the replay's profile](replay-profile.md) | It has no single hot spot. Packing from the table's pages would save an estimated 15 ns. |
 | a close with 28 windows of history in runs | per window: read 310, append 118, later flush 118 | 127 of the read are the copy and checksum of 500 bytes. Counting elements of equal length without dependent loads took that step from about 118 to 47; single runs. These terms do not explain the 12 s on real machines. |
 | windows that do not fit in memory | 2,000 ns per reading, and 650 for flushes and compactions | Each reading reads a block. Merge operands in the runs would avoid that, but compaction, rescaling and savepoints would need the job's merge function. Not built. |

@@ -20,7 +20,7 @@ public final class IntervalRule {
   /** A longer backlog needs no request: checkpoints align its sources, and detect its end. */
   private static final long LONG_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** {@link RequestRule} lets a rollback repeat as much work. See journal/efficiency.md. */
+  /** {@link RequestRule} lets a rollback repeat as much work. See journal/replay-profile.md. */
   private static final long MAX_REPLAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The least number of checkpoints in a backlog of recent records. */

@@ -15,7 +15,7 @@ and an idle job sent 18 PUT/s. Four classes estimated the interval, and the 22 m
 The interval without a request follows the attempt's age, not the time since the last request. Otherwise each request would be followed by five more checkpoints.
 
 Paths with stamps or offset frontiers still request a checkpoint for each record, even in front of a window: their reorder buffers advance with markers.
-A backlog keeps 700 ms instead of a share of the time, because checkpoints carry the limits that align its sources. `efficiency.md` measured 3 ns per reading for 5 s. With 8 million keys the deltas cost more, so [a long replay waits 2 s](replay-profile.md) for a request.
+A backlog keeps 700 ms instead of a share of the time, because checkpoints carry the limits that align its sources. `efficiency.md` measured 3 ns per reading for 5 s. With 8 million keys, [it costs about 50](replay-profile.md#what-failed).
 
 The bound of 30 s could hide a missing request. With that bound at 8 hours, the simulator's seeds 1 to 1,000 all finished.
 One first reported a P4 violation, because the simulator's ledger added up the channels of two jobs with the same attempt number.

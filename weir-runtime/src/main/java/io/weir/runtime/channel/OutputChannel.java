@@ -247,7 +247,9 @@ public final class OutputChannel {
     }
     // The link counts compressed bytes, so by itself it could hold back the whole window.
     unflushedSavedBytes += frame.length - message.length;
-    if (frame.length >= batchLimit && unflushedSavedBytes < windowBytes / 4) {
+    if (frame.length >= batchLimit
+        && unflushedSavedBytes < windowBytes / 4
+        && context.deferral() != FrameDeferral.Policy.ALWAYS) {
       context.link().bufferMessage(message);
     } else {
       unflushedSavedBytes = 0;

@@ -60,6 +60,26 @@ A wide region waits 22 s for the same evidence.
 `LoadScenario` checks in the simulator that placement settles. Its first failure was its own: the simulated link probes, every 250 ms, always met a pause that recurred every 100 ms, so the worker seemed unreachable.
 It catches a placer that ignores a reassignment, and a target without room. It misses a settling time that does not double, since a small cluster soon has no healthy target; `RegionPlacementTest` has 30 workers for that.
 
+## Verdicts in a shortage
+
+With 120 workers on 3 cores, five attempts were replaced in 2 minutes: two for a worker that was cut off, one for a silent worker, and two for one that could not write to the store. All those workers were only waiting for a processor.
+Heartbeats were up to 15.8 s apart, and most of the late ones reported starvation. Each replacement also omitted up to a fifth of the workers as unresponsive, whose return caused another rollback.
+
+| option | verdict |
+| --- | --- |
+| a timeout from the recent gaps, as for keepalives | Not built. A healed partition also leaves long gaps, and would delay the next verdict. |
+| a longer timeout for a worker that is itself starved | Not built. Leaving a worker that starves alone is right. |
+| no verdict during a shortage | Not built. A dead machine would stall the job for as long as its absence starves the others. |
+| **ten times the timeouts while most workers report starvation** | Chosen. A silent machine then costs 30 s. |
+
+A worker's timeout for counting as available is fixed at its last heartbeat. Otherwise the shortage that a recovery causes would make the lost worker available again.
+`StarvedClusterTest` has the three verdicts. The run with 120 workers was not repeated.
+
+## The missing cores
+
+A status once asked for 23,597 cores. A new attempt reports a lag of 0 and then its whole backlog, which counted as input: in one run, 24 million readings within one sample. And a region that reads almost nothing has no meaningful CPU time per record.
+The input rate is now the median of seven windows, and the extrapolation is limited. In the standard `half-capacity` run, the status asked for 2 to 4 cores, where the workers had used 6 and were left with 2.
+
 ## A slow leader
 
 The leader measures its stalls as a worker does, and a follower without any takes over. Ratis has no way to exclude a candidate at run time, except by a configuration change. So a starved replica fails its own pre-votes for two election timeouts.
@@ -74,7 +94,23 @@ The threshold is the one with which an earlier run on 16 cores had 0.8 s. A lowe
 I first let a small region grow when it was 90% busy, as the former rule did at 75%. In `half-capacity` on two contended cores, it kept its alerts below a second, and then spread onto the returned workers.
 Those were cold and shared its cores, so the alerts were 11 s late. A growth now needs a lag. I have not repeated the run.
 
-Failure detection does not know about a shortage. With 120 workers on 3 contended cores, it replaced two attempts for a silent and a cut-off worker.
+The standard `half-capacity` run of 601ff79b had an alert p99 of 11.8 s, all of it from the first 36 s after the loss. For 20 s, the alert region advanced at 0.4 times real time, although the throttle had almost stopped the reads of `main`.
+It then caught up, and alerts took at most 0.95 s, also through the workers' return. So the throttle works once `main` has recovered, and does not limit the recovery.
+
+A smaller run (100,000 readings/s, the survivors on one core that other programs shared) shows which threads take the time. In cores, and for intervals of 4 s from the loss:
+
+| threads | 0 to 4 s | 4 to 8 s | 8 to 12 s | 20 to 24 s |
+| --- | --- | --- | --- | --- |
+| both workers | 0.51 | 0.54 | 0.41 | 0.47 |
+| the alert region's | 0.06 | 0.07 | 0.05 | 0.09 |
+| the JIT compilers | 0.13 | 0.15 | 0.13 | 0.13 |
+| the blocking threads of `main`, which load state and open writers | at least 0.16 | at least 0.10 | at least 0.05 | 0.02 |
+
+A duty cycle reaches neither of the last two, and the kernel gives each of their threads as much as one of the alerts'. With two workers left, `main` also moves onto the alert worker, where its code is cold.
+The designs to try are a lower scheduling priority for those threads, whose drawbacks are above, and keeping `main` off the alert worker while its other workers share that machine. Neither was built.
+
+`benchmarks/scale` with 1,000 workers had no false rollback in its one run at 601ff79b, and missed its limit of 3 s by 0.35 s. The peaks of 4.0 and 3.3 s were 28 s apart, so they are probably the first two window closes, in cold code.
+During its deployment, the leader also handed over once, because it seemed not to reach the store.
 
 ## Not built
 

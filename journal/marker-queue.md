@@ -19,8 +19,23 @@ A late check can only miss an overdue marker, so a starved worker does not slow 
 
 Two kinds of transactions never wait. A declared region comes first. And a transaction of 64 KiB is worth its markers: those of a window close wait for the close's own replication, and must not slow it.
 
+## Measurements
+
+`benchmarks/workloads/kafka markers`, with the broker and all shards on 4 cores. These three rounds after a warm-up lasted 10 s each and included the start; the benchmark now runs for 30 s and omits the first 10.
+
+| the 50 other shards | p50 in ms | p99 in ms |
+| --- | --- | --- |
+| do not wait | 1,082, 819, 1,076 | 1,734, 1,186, 1,533 |
+| lower their rate | 2.5, 2.0, 2.0 | 1,027, 633, 1,131 |
+
+One standard run of `many-jobs` at 601ff79b had an alert p50 of 217 ms, where two earlier builds had 1,155 and 1,240. The largest delay of each 2 s was mostly 200 to 400 ms.
+But in the last 22 s it was 0.6 to 7 s, so the p99 was 5.8 s and **the target is still missed**. That peak was not traced.
+
+The workers still used 13.3 of 16 cores. A job whose sink waits still checkpoints every 25 ms, and fetches three times as often: up to 2,000 writes per second to the store for the 50 jobs.
+An append to the checkpoint log that takes over 150 ms also sends the alerts' checkpoints to that store, as one smaller run logged.
+
 ## Limits
 
-- Shards that start at once fill the queue before the first check. In 10 s from such a start, the p99 was still 0.6 to 1.1 s.
+- Shards that start at once fill the queue before the first check.
 - The rate falls to one transaction per second, so more shards than the queue's rate per second still fill it.
 - Other applications' transactions, and many declared regions, do not yield.

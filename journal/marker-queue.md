@@ -33,6 +33,7 @@ But in the last 22 s it was 0.6 to 7 s, so the p99 was 5.8 s and **the target is
 
 The workers still used 13.3 of 16 cores. A job whose sink waits still checkpoints every 25 ms, and fetches three times as often: up to 2,000 writes per second to the store for the 50 jobs.
 An append to the checkpoint log that takes over 150 ms also sends the alerts' checkpoints to that store, as one smaller run logged.
+`experiments/publication-interval.patch` lengthens the interval to half of a slow sink's publication time. It passes its unit test, and has not been measured or run in the simulator.
 
 ## Limits
 

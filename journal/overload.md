@@ -44,6 +44,20 @@ The lag omits records that wait for versions: a job whose versions have a heartb
 So was a job whose declared region had exhausted its own quota: 300 of 300 s in the simulator. A throttle for fetches now ends after 10 s without a fall of the lag, and is tried again a minute later.
 Comparing read rates with and without the throttle would also release `main` during a slow catch-up, but needs an unthrottled measurement of a region that lags. It was not built.
 
+### On real machines
+
+With 400 workers on 25 machines, a first close began 7.8 s late. The alert worker's machine lacked processors for a moment, and the throttle limited `main` on all 25: sources that needed 47% of a thread got 3%, and regained a tenth per second.
+It also fired when the load started, and in both runs with a lost zone. I had given all workers the same limit because a region advances at the pace of its slowest. That holds for a steady overload, and not for one machine's brief peak.
+
+| rule | before | now |
+| --- | --- | --- |
+| the lag that counts | 100 ms, which is usual on a real network | 200 ms |
+| a wait for processors limits | all workers | those of that machine. Loopback addresses are one machine, since the survivors of `half-capacity` can have two host labels and the same cores. |
+| a wait for fetches limits all workers | at once, with a trial of 10 s | once the lag has not fallen for 0.4 s, with a trial of 2 s |
+| the return to the full share | 10 s | as long as the lag has lasted, from 0.5 to 10 s |
+
+These rules were checked only in the simulator. A source task on the alert worker's machine is still limited with the window tasks there, and then holds the watermark.
+
 ## One controller
 
 A move is a rent-or-buy decision: it is made once the delay that it would have saved exceeds its cost. The former timeouts follow from that. A starved alert worker has lost 0.7 s when it is first reported, which already pays for the move.

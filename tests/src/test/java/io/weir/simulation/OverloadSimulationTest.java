@@ -84,7 +84,7 @@ final class OverloadSimulationTest {
     assertThat(mainWorkers)
         .allMatch(
             worker ->
-                expectsThrottle
+                expectsThrottle && (cpuShare == 1 || worker.load.equals(small))
                     ? worker.load.throttleShare < 0.05
                     : worker.load.throttleShare == 1);
     assertThat(mainWorkers).allMatch(worker -> worker.load.throttleShare > 0.005);
@@ -94,6 +94,51 @@ final class OverloadSimulationTest {
     scenario.cluster.advanceClock(15_000);
     assertThat(mainWorkers).allMatch(worker -> worker.load.throttleShare == 1);
     assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, 1500", "12000, 10000"})
+  void releasesMainInAsMuchTimeAsTheLagHasLasted(int lagMillis, int expectedMillis) {
+    // A region of one task cannot grow.
+    var scenario = new LoadScenario(2, 4, 1);
+    ScriptedLoad shared = scenario.listWorkers(scenario.getSmallRegion()).getFirst().load;
+    shared.cpuShare = 0.06;
+    scenario.cluster.advanceClock(lagMillis);
+    assertThat(shared.throttleShare).isLessThan(0.2);
+
+    shared.cpuShare = 1;
+    shared.nanosPerRecord = 1;
+    long startMillis = scenario.cluster.queue.getMillis();
+    scenario.cluster.queue.runUntil(60_000, () -> shared.throttleShare == 1);
+    assertThat(scenario.cluster.queue.getMillis() - startMillis)
+        .isBetween(expectedMillis / 3L, expectedMillis * 3L / 2);
+  }
+
+  @Test
+  void throttlesNoFetchesForARegionThatIsCatchingUp() {
+    var scenario = new LoadScenario(5, 10, 2);
+    ScriptedLoad main = scenario.listWorkers(scenario.getMainRegion()).getFirst().load;
+    ScriptedLoad small = scenario.listWorkers(scenario.getSmallRegion()).getFirst().load;
+    small.maxReadRate = 300_000;
+    small.inputFactors = _ -> 10;
+    scenario.cluster.advanceClock(250);
+    small.inputFactors = _ -> 1;
+    for (int count = 0; count < 100; count++) {
+      scenario.cluster.advanceClock(100);
+      assertThat(main.throttleShare).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void keepsAThrottleThatFreesFetches() {
+    var scenario = new LoadScenario(5, 10, 2);
+    ScriptedLoad main = scenario.listWorkers(scenario.getMainRegion()).getFirst().load;
+    ScriptedLoad small = scenario.listWorkers(scenario.getSmallRegion()).getFirst().load;
+    for (int count = 0; count < 80; count++) {
+      small.maxReadRate = main.throttleShare < 1 ? 205_000 : 50_000;
+      scenario.cluster.advanceClock(100);
+    }
+    assertThat(main.throttleShare).isLessThan(0.05);
   }
 
   @Test
@@ -107,7 +152,7 @@ final class OverloadSimulationTest {
       scenario.cluster.advanceClock(1000);
       throttledSeconds += main.throttleShare < 0.1 ? 1 : 0;
     }
-    assertThat(throttledSeconds).isBetween(20, 75);
+    assertThat(throttledSeconds).isBetween(5, 20);
   }
 
   @Test

@@ -42,6 +42,12 @@ public record NodeAddress(
         || (!getTcpHost().isEmpty() && getTcpHost().equals(other.getTcpHost()));
   }
 
+  /** Also returns true for nodes whose host labels simulate several machines on loopback. */
+  public boolean sharesProcessorsWith(NodeAddress other) {
+    return sharesMachineWith(other)
+        || (getTcpHost().startsWith("127.") && other.getTcpHost().startsWith("127."));
+  }
+
   private String getTcpHost() {
     String endpoint = endpoints.getOrDefault("tcp", "");
     return endpoint.substring(0, Math.max(0, endpoint.lastIndexOf(':')));

@@ -29,7 +29,7 @@ A first close, in ns per window, with a profiler attached and all vCPUs busy. Th
 
 The twelve event loops are busy from about 0.2 s until shortly before the last window is visible, so little time is spent waiting.
 Meanwhile the broker and the consumer rise from 7 to between 11 and 14 of their 16 vCPUs, so they would not follow a close that is twice as fast.
-Firing during the lateness interval, with a prepared transaction, is the only design left that takes this work off the path. It was not built.
+Firing during the lateness interval, with a prepared transaction, is the only design left that takes this work off the path. [Speculative firing](speculative-firing.md) later took the first part.
 
 ## Kept
 

@@ -62,7 +62,38 @@ The same machine type and load, with `--duration 52`, unverified output, and spe
 **The target is still missed, and the bottleneck has moved to the broker.** All output is committed after 0.8 to 1.4 s. Each shard then needs 0.3 to 0.5 s for each 8 MB, which is 1.3 to 1.8 µs per record.
 The topic has 8 partitions, and Kafka decompresses and validates a partition's batches one at a time, under its log's lock. The broker also shares 16 vCPUs with the load generator and the consumer.
 
-At full speed, the tasks took all cores for 1.3 to 2.3 s, beside the alert region. They now spread their ranges over 70% of the lead.
+One shard alone, with prepared chunks and a warm broker on four shared cores, shows the same limit. A profile of the broker had 73% of its request threads' time in that validation, mostly in zstd.
+Each figure is one run of 2.2 million records:
+
+| batches of 2,100 windows | bytes per record | the broker's CPU time per record, µs |
+| --- | --- | --- |
+| zstd | 30 | 0.85, 0.83 |
+| zstd with a window of 64 KiB; of 16 KiB | 30; 31 | 0.81, 0.82; 0.84, 0.85 |
+| 3,600 windows, with a window of 64 KiB | 30 | 0.84, 0.75 |
+| LZ4, after one run of warm-up | 59 | 0.71, 0.60 |
+
+So a million records per partition take at least 0.85 s, and no format changes that much. None was kept: LZ4 would double the checkpoints and exceed the cache's memory.
+A topic with more partitions would divide that time. That was not run, since the benchmark keeps its topics.
+
+At full speed, the tasks took all cores for 1.3 to 2.3 s, beside the alert region. They now spread their ranges over 70% of the lead. That change has not been timed, and neither has its effect on the alert delay.
+
+### At the full shape
+
+One close of 8 million windows with 2 TB of history, on 25 machines and before the work was spread. Seconds since the close: half, 90% and all.
+
+| speculation has ended | firing starts | all ranges are released | published |
+| --- | --- | --- | --- |
+| -2.5, -1.9, -1.5 | 1.55, after a throttle of the region | 2.05, 2.2, 2.5 | 4.8, 5.8, 6.4 |
+
+One checkpoint of 439 MB had all 292 MB of output. Its markers took 0.7 s and its write 1.4 s, and a shard then needed 0.45 to 2.3 s for its first 8 MB.
+
+### What stands in the way
+
+At both shapes, most of the remaining delay is the transfer of bytes that were known seconds before the close: to the store, and through the broker's validation.
+The next design would move both into the lead. Neither part was built.
+
+- **Store the parts early,** as blobs that a later checkpoint only references. They would have to reach their shards as provisional chunks, which a repair revokes.
+- **Write them into an open transaction.** One late record would abort the transaction of its shard, and the open transaction would hold back other writers' records from consumers for the whole lead.
 
 ### Wrong guesses
 

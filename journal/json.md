@@ -38,18 +38,20 @@ A `ThreadLocalRandom` for that cost 9 ns in the job, where it was not inlined, a
 
 ## Nested records and decimals
 
-Only a flat document of strings and integers took the compact decoder, so JSON was 47% of Nexmark's query 2 over Kafka. A nested record of that form now has its own compact decoder, which starts at the reader's position.
-A decimal of up to 15 characters is the quotient of two exact numbers, which is rounded correctly, and needs no string for `Double.parseDouble`.
+Only a flat document of strings and integers takes the compact decoder, and JSON is 47% of Nexmark's query 2 over Kafka.
+A decimal of up to 15 characters is now the quotient of two exact numbers, which is rounded correctly, and needs no string for `Double.parseDouble`. Longer ones remain slow.
 
-In ns per document, the lowest of 600 rounds in each of two runs. The three variants ran at the same time on a busy machine.
+In ns per document in a loop, the lowest of 600 rounds in each of two runs. The three variants ran at the same time on a busy machine.
 
-| document | before | now | with decimals and booleans in the compact decoder |
+| document | before | short decimals, and a compact decoder for nested records | also decimals and booleans in the compact decoder |
 | --- | --- | --- | --- |
 | a Nexmark bid inside its event | 173, 196 | 133, 153 | 138, 146 |
 | an id, a time, two short decimals and a boolean | 217, 228 | 102, 103 | 82, 84 |
 | the same with one decimal of 16 or 17 digits | 427, 489 | 376, 399 | 439, 478 |
 
-The last column is `experiments/compact-decimals.patch`. It was not kept: programs often print all digits of a double, and such a document then fails in two compact decoders first.
-Those long decimals remain slow, since they take the JDK's parser.
+**The nested decoder won in the loop and not in the job**, so it was not kept (`experiments/compact-nested-records.patch`). In profiles of queries 0 and 2 on one cluster, decoding took 2.9 and 3.4 times LZ4 without it,
+and 3.5 and 3.6 to 3.8 times with it, in one and two runs. Query 2 alone took 2.5 times, without a run to compare. The cause was not found; the JIT compiler's inlining budget is a suspect.
+
+The last column is `experiments/compact-decimals.patch`, on top of that patch. It was not kept either: programs often print all digits of a double, and such a document then fails in two compact decoders first.
 
 **Not tried:** vector instructions. The fields are 4 to 13 bytes long, so one or two 8-byte words already cover each.

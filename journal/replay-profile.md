@@ -72,7 +72,7 @@ Each gain is that of its term in the table, or in the named profile.
 | A delta is packed without hashing each key twice, and its masks are computed in a vectorized loop. | 22 ns |
 | A string key is hashed from its own bytes, and encoded straight into the batch. | 15 ns |
 | The join's cache takes keys of up to 80 bytes, where it took 15. | With `--workload gridcheck.workload.measured.UuidLoad`, the join fell from 898 to 471 ns, beside LZ4 at 199 and 207. One run each of 12 million readings on 4 busy cores; the totals were equal, since other terms rose. |
-| [Nested JSON records and short decimals](json.md#nested-records-and-decimals) | none for this job |
+| [Short JSON decimals](json.md#nested-records-and-decimals) | none for this job |
 
 ## What failed
 

@@ -111,17 +111,15 @@ public final class MethodGenerator {
     return () -> code.ldc(constant);
   }
 
-  /** Calls a method without overloads. The first argument of an instance method is its receiver. */
+  /** Calls a static method of a class, or an abstract one of an interface, without overloads. */
   public Operand createCall(Class<?> owner, String name, Operand... arguments) {
     Method callee = Handles.getMethod(owner, name);
     return () -> {
       Arrays.stream(arguments).forEach(Operand::emitCode);
       if (Modifier.isStatic(callee.getModifiers())) {
         code.invokestatic(describeClass(owner), name, describeMethod(callee));
-      } else if (owner.isInterface()) {
-        code.invokeinterface(describeClass(owner), name, describeMethod(callee));
       } else {
-        code.invokevirtual(describeClass(owner), name, describeMethod(callee));
+        code.invokeinterface(describeClass(owner), name, describeMethod(callee));
       }
     };
   }

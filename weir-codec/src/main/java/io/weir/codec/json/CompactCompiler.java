@@ -7,14 +7,10 @@ import io.weir.codec.MethodGenerator.Variable;
 import java.lang.invoke.MethodHandles;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 
-/**
- * Generates a {@link CompactDecoder} or a {@link NestedDecoder} as a sequence of calls of {@link
- * CompactSteps}.
- */
+/** Generates a {@link CompactDecoder} as a sequence of calls of {@link CompactSteps}. */
 final class CompactCompiler {
   static final int ANY_WIDTH = -1;
 
@@ -30,11 +26,11 @@ final class CompactCompiler {
   private final Variable end;
   private final Variable errors;
 
-  private CompactCompiler(MethodGenerator method, Variable array, Variable position, Variable end) {
+  private CompactCompiler(MethodGenerator method) {
     this.method = method;
-    this.array = array;
-    this.position = position;
-    this.end = end;
+    array = method.getParameter(0);
+    position = method.getParameter(1);
+    end = method.getParameter(2);
     errors = method.declareVariable(long.class, method.createConstant(0));
   }
 
@@ -70,47 +66,10 @@ final class CompactCompiler {
         MethodHandles.lookup(),
         CompactDecoder.class,
         "decodeDocument",
-        method -> {
-          var compiler =
-              new CompactCompiler(
-                  method, method.getParameter(0), method.getParameter(1), method.getParameter(2));
-          method.emitReturn(compiler.emitObject(general, order, widths, "checkEnd"));
-        });
+        method -> new CompactCompiler(method).emitBody(general, order, widths));
   }
 
-  /** Returns a decoder of compact objects with exactly the fields {@code order}, of any widths. */
-  static NestedDecoder compileNested(RecordDecoder general, List<Integer> order) {
-    return MethodGenerator.implementInterface(
-        MethodHandles.lookup(),
-        NestedDecoder.class,
-        "decodeObject",
-        method -> {
-          Variable reader = method.getParameter(0);
-          Operand paddingBytes =
-              method.narrowToInt(method.createConstant(computePadding(general, order)));
-          method.emitGuard(
-              method.createCall(JsonReader.class, "allowsCompactObject", reader, paddingBytes));
-          var compiler =
-              new CompactCompiler(
-                  method,
-                  method.declareVariable(
-                      byte[].class, method.createCall(JsonReader.class, "getArray", reader)),
-                  method.declareVariable(
-                      int.class, method.createCall(JsonReader.class, "getPosition", reader)),
-                  method.declareVariable(
-                      int.class, method.createCall(JsonReader.class, "getEnd", reader)));
-          List<Integer> widths = Collections.nCopies(order.size(), ANY_WIDTH);
-          Variable value =
-              method.declareVariable(
-                  Object.class, compiler.emitObject(general, order, widths, "checkLimit"));
-          method.createCall(JsonReader.class, "setPosition", reader, compiler.position).emitCode();
-          method.emitReturn(value);
-        });
-  }
-
-  /** Emits all checks, the last of which is {@code endStepName}, and returns the record. */
-  private Operand emitObject(
-      RecordDecoder general, List<Integer> order, List<Integer> widths, String endStepName) {
+  private void emitBody(RecordDecoder general, List<Integer> order, List<Integer> widths) {
     var values = new HashMap<Integer, Operand>();
     String closingQuote = "";
     for (int index : order) {
@@ -133,7 +92,7 @@ final class CompactCompiler {
       closingQuote = quote;
     }
     emitLiteral(closingQuote + "}");
-    errors.assignValue(callStep(endStepName, errors, position, end));
+    errors.assignValue(callStep("checkEnd", errors, position, end));
     method.emitGuard(callStep("isValid", errors));
     var arguments = new ArrayList<Operand>();
     for (FieldDecoder field : general.getFields()) {
@@ -142,7 +101,7 @@ final class CompactCompiler {
               arguments.size(),
               _ -> method.createCall(MethodHandles.zero(field.type()), List.of())));
     }
-    return method.createCall(general.getConstructor(), arguments);
+    method.emitReturn(method.createCall(general.getConstructor(), arguments));
   }
 
   private void emitLiteral(String text) {

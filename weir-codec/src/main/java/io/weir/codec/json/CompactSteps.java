@@ -10,7 +10,7 @@ import io.weir.codec.Utf8;
  *
  * <p>A check adds bits to {@code errors} instead of branching, because the first malformed document
  * that takes a branch discards the compiled decoder. Every step therefore accepts any bytes, and
- * any position beyond the document's end, from which the last literal cannot end within it. The
+ * any position beyond the document's end, from which the last literal cannot end exactly there. The
  * array must extend that far; see {@link CompactCompiler#computePadding}.
  */
 final class CompactSteps {
@@ -31,10 +31,6 @@ final class CompactSteps {
 
   static long checkEnd(long errors, int position, int end) {
     return errors | (position ^ end);
-  }
-
-  static long checkLimit(long errors, int position, int end) {
-    return errors | ((end - position) >>> (Integer.SIZE - 1));
   }
 
   static long checkLength(long errors, Bounds bounds, int start, int end) {

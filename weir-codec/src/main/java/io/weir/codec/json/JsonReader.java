@@ -49,27 +49,6 @@ final class JsonReader {
     this.end = offset + length;
   }
 
-  byte[] getArray() {
-    return array;
-  }
-
-  int getPosition() {
-    return position;
-  }
-
-  void setPosition(int newPosition) {
-    position = newPosition;
-  }
-
-  int getEnd() {
-    return end;
-  }
-
-  /** Returns true if an object may start here, and {@code paddingBytes} follow the document. */
-  boolean allowsCompactObject(int paddingBytes) {
-    return depth < MAX_DEPTH && array.length - end >= paddingBytes;
-  }
-
   boolean canRewind() {
     return rewindCount < MAX_REWIND_COUNT;
   }
@@ -105,11 +84,7 @@ final class JsonReader {
   }
 
   private boolean consumeToken(char token) {
-    if (peekToken() != token) {
-      return false;
-    }
-    position++;
-    return true;
+    return consumeByte(token) || (peekToken() == token && consumeByte(token));
   }
 
   void expectToken(char token) throws MalformedRecordException {
@@ -143,13 +118,12 @@ final class JsonReader {
 
   /** Consumes a comma and returns true, or leaves the container. */
   boolean continueContainer(char closing) throws MalformedRecordException {
-    int token = peekToken();
-    if (token != ',' && token != closing) {
-      throw createError("expected '" + closing + "'");
+    if (consumeToken(',')) {
+      return true;
     }
-    position++;
-    depth -= token == closing ? 1 : 0;
-    return token == ',';
+    expectToken(closing);
+    depth--;
+    return false;
   }
 
   int getStringLength() {

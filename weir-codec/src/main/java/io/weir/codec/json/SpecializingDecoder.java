@@ -26,9 +26,7 @@ final class SpecializingDecoder implements Decoder<Object> {
   private volatile Specialization specialized;
 
   private record Specialization(
-      CompactDecoder compact,
-      NestedDecoder nested,
-      BiFunction<JsonReader, Object, Object> flexible) {}
+      CompactDecoder compact, BiFunction<JsonReader, Object, Object> flexible) {}
 
   SpecializingDecoder(Class<?> type, JsonNaming naming) {
     general = new RecordDecoder(type, naming);
@@ -65,16 +63,6 @@ final class SpecializingDecoder implements Decoder<Object> {
 
   /** Reads an object inside a document. */
   Object readNested(JsonReader reader) throws MalformedRecordException {
-    Object value;
-    try {
-      value = specialized.nested().decodeObject(reader);
-    } catch (RuntimeException _) {
-      value = null;
-    }
-    return value != null ? value : readAnyNested(reader);
-  }
-
-  private Object readAnyNested(JsonReader reader) throws MalformedRecordException {
     if (reader.canRewind()) {
       long mark = reader.getMark();
       Object value = specialized.flexible().apply(reader, this);
@@ -103,10 +91,10 @@ final class SpecializingDecoder implements Decoder<Object> {
   }
 
   private Specialization compileOrder(List<Integer> order) {
-    boolean isCompact = CompactCompiler.canCompile(general, order);
     return new Specialization(
-        isCompact ? new WidthSpecializingDecoder(general, order) : (_, _, _) -> null,
-        isCompact ? CompactCompiler.compileNested(general, order) : _ -> null,
+        CompactCompiler.canCompile(general, order)
+            ? new WidthSpecializingDecoder(general, order)
+            : (_, _, _) -> null,
         OrderCompiler.compileOrder(general, order));
   }
 }

@@ -206,33 +206,6 @@ class JsonDecoderFuzzTest {
   }
 
   @Test
-  void acceptsACompactNestedObjectOnlyWithTheValueAndTheEndOfTheGeneralDecoder()
-      throws MalformedRecordException {
-    NestedDecoder nested = CompactCompiler.compileNested(general, ORDER);
-    int acceptedCount = 0;
-    for (int iteration = 0; iteration < 50_000; iteration++) {
-      byte[] valid =
-          formatWidths(
-              IntStream.of(40, 40, 16, 9, 9).mapToObj(limit -> 1 + random.nextInt(limit)).toList());
-      byte[] object = random.nextBoolean() ? documents.mutateDocument(valid) : valid;
-      byte[] array = Arrays.copyOf(object, object.length + random.nextInt(1000));
-      Arrays.fill(array, object.length, array.length, (byte) "\"}1,".charAt(random.nextInt(4)));
-      int length = Math.clamp(object.length + random.nextInt(-4, 8), 0, array.length);
-      var reader = new JsonReader(array, 0, length);
-      Object value = nested.decodeObject(reader);
-      var expected = new JsonReader(array, 0, length);
-      if (value != null) {
-        acceptedCount++;
-        assertThat(value)
-            .as("iteration=%d", iteration)
-            .isEqualTo(general.readRecord(expected, null));
-      }
-      assertThat(reader.getMark()).as("iteration=%d", iteration).isEqualTo(expected.getMark());
-    }
-    assertThat(acceptedCount).isBetween(5_000, 40_000);
-  }
-
-  @Test
   void roundsShortDecimalsLikeTheJdk() throws MalformedRecordException {
     for (int iteration = 0; iteration < 100_000; iteration++) {
       String text =

@@ -88,5 +88,8 @@ An update halted a small region for up to 3 s while `main` emptied its channels 
 ## Open
 
 - **A kill misses its target,** with 448 ms. The verdict came after 36 ms, the deployment after 198, the first commit after 259 and the claims after 399. The leader's step, which reads the checkpoint log, took 73 and 91 ms in the same run's later failovers, and 162 in this first one.
-- A silent leader cost 1,448 ms, although in the silent zone a new leader gave its first verdict after 868. The cause of the difference is unknown.
-- At 500,000 readings/s, a rescale and an added worker still read 8 to 15 MB per worker after the switch, near a window close. A restarted load is the likely cause.
+- With the changes above, a kill, a starved worker and a killed leader have one run each, on 10 cores: 876, 1,124 and 538 ms. The input's own acknowledgment took up to 812, 368 and 520 ms there, so they need runs on a whole machine.
+  The kill's verdict came after 23 ms, its deployment after 175 and its tasks after 236. The claims of 16 shards follow, with about 400 requests, of which 160 check markers and could be batched.
+- **An upgrade at 2 million readings/s misses its target,** with 1,538 ms. Its tasks ran 168 ms after the deployment and read nothing, so state is not the cause. The halt and the new JAR's cold code were not timed apart.
+- A rescale with 2.2 GB of state read 129 and 165 MB on two workers after the switch, although its last round had taken 19 ms. A restarted load is the likely cause.
+  Continuing each namespace whose runs and deltas are unchanged would save part of that, and was not built: a pane that is logged whole must be read again anyway.

@@ -37,7 +37,11 @@ an attempt that starts late in the outage sees a short request, a task that is p
 So the observer measures the gap between two responses, and checkpoints store the last one's time. After a gap of more than 1 s it ignores requests for as long again, since a producer's exponential backoff is at most about the
 time that it has been failing. Only the user knows the producers' longest backoff, which is `weir.max-reconnect-ms`. Requests continue during a backlog; otherwise a constant lag would look like a series of outages.
 
-The price: a restart cannot be told from an outage of the log, so it delays alarms by its duration once more, and by the age of an idle job's checkpoint.
+That bound was wrong for a silent broker. With three brokers and Kafka's defaults, one was stopped with SIGSTOP. Its partitions had new leaders after 10 s, and the timers resumed after 20 s.
+A Java producer with default settings waited for the stopped broker until its request timeout, and delivered after 31 s, so all 20 meters of those partitions raised a false alarm.
+A gap of more than 5 s therefore waits for the whole `weir.max-reconnect-ms`. Doing so after every gap would delay alarms by 30 s for each pause of a worker. A cluster whose failover takes less than 5 s is not covered.
+
+The price: a restart cannot be told from an outage of the log, so it delays alarms as one does. The age of an idle job's checkpoint counts as part of the gap.
 
 ## What a shared source lacked
 

@@ -10,11 +10,13 @@ import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
 import io.weir.api.state.ValueSpec;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.Placement;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +35,10 @@ final class WallClockOutageTest {
   private ScriptedLog log;
   private SimulatedCluster cluster;
   private ExpectedOutput alarms;
+  private Consumer<Graph> graphSettings = _ -> {};
+
+  /** If false, a deadline derives from its item's timestamp. */
+  private boolean readsClock;
 
   @SeededTest(seedCount = 4)
   void raisesAnAlarmSoonAfterABlackoutOfOnePartitionOrOfAll(long seed) {
@@ -55,6 +61,30 @@ final class WallClockOutageTest {
     writeItems(0, 15_000);
 
     requireOnlyAlarmOfPartition1();
+  }
+
+  /** The producers wait for the former leader until their request timeout of 30 s. */
+  @SeededTest(seedCount = 2)
+  void waitsForTheProducersAfterTheFailoverOfASilentBroker(long seed) {
+    startJob(seed);
+    log.reachable = false;
+    writeItems(0, 7000);
+    log.reachable = true;
+    writeItems(0, 24_000);
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  @SeededTest(seedCount = 2)
+  void delaysAnAlarmBrieflyAfterAShortOutage(long seed) {
+    startJob(seed);
+    log.reachable = false;
+    writeItems(0, 2000);
+    log.reachable = true;
+    alarms.addLine("1/silent", "1", 0);
+    writeItems(1, 2 * TIMEOUT_MILLIS);
+
+    assertThat(alarms.isComplete()).isTrue();
   }
 
   @SeededTest(seedCount = 4)
@@ -83,6 +113,37 @@ final class WallClockOutageTest {
     cluster.workerIds.forEach(id -> cluster.nodes.get(id).clockOffsetMillis = 0);
 
     requireOnlyAlarmOfPartition1();
+  }
+
+  /** The source's worker and the leader are ahead of the function's worker. */
+  @SeededTest(seedCount = 4)
+  void keepsTheTimeoutOfAFunctionWhoseClockIsBehind(long seed) {
+    readsClock = true;
+    graphSettings =
+        graph -> {
+          graph.setParallelism("input", 1);
+          graph.setParallelism("detect", 8);
+        };
+    startJob(2 * seed);
+    Placement placement = cluster.getLastRecord().deployment().placement();
+    String sourceWorkerId = placement.workers().get(placement.getWorkerIndex(0, 0)).id();
+    cluster.workerIds.stream()
+        .filter(id -> !id.equals(sourceWorkerId))
+        .forEach(id -> cluster.nodes.get(id).clockOffsetMillis = -2 * TIMEOUT_MILLIS);
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  /** Such an edge sends its frontier only with markers. */
+  @SeededTest(seedCount = 2)
+  void raisesAnAlarmBehindAnEdgeWithMoreThan64Channels(long seed) {
+    graphSettings = graph -> graph.setParallelism("detect", 70);
+    startJob(seed);
+    alarms.addLine("0/silent", "0", 0);
+    alarms.addLine("1/silent", "1", 0);
+    writeItems(0, TIMEOUT_MILLIS + 1500);
+
+    assertThat(alarms.isComplete()).isTrue();
   }
 
   @SeededTest(seedCount = 4)
@@ -157,16 +218,17 @@ final class WallClockOutageTest {
           .process("detect", String.class, new Detector(), DEADLINE)
           .writeTo("alarms", alarmTarget);
       items.<String>flatMap(String.class, (_, _) -> {}).writeTo("other", otherTarget);
+      graphSettings.accept(graph);
       if (hasRegions) {
         graph.addRegion("fast", "alarms");
       }
     }
   }
 
-  private static final class Detector implements ProcessFunction<Integer, Item, String> {
+  private final class Detector implements ProcessFunction<Integer, Item, String> {
     @Override
     public void processRecord(Item item, ProcessContext<Integer, String> context) {
-      long deadlineMillis = item.timestamp() + TIMEOUT_MILLIS;
+      long deadlineMillis = (readsClock ? context.getWallClockTime() : item.timestamp()) + TIMEOUT_MILLIS;
       context.deleteWallClockTimer(context.getState(DEADLINE).getOrDefault(deadlineMillis));
       context.registerWallClockTimer(deadlineMillis);
       context.getState(DEADLINE).set(deadlineMillis);

@@ -116,7 +116,8 @@ final class WallClockTimers {
     }
     // The end of the input is no silence.
     if (mark.epochMillis() != Times.END) {
-      queue.advanceWatermark(mark.epochMillis() + 1);
+      // The function has computed its timers from this worker's clock, which can be behind.
+      queue.advanceWatermark(Math.min(mark.epochMillis(), scheduler.getEpochMillis()) + 1);
     }
     return true;
   }

@@ -28,6 +28,12 @@ public final class WallClockObserver {
    */
   private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(110);
 
+  /**
+   * A longer gap can be the failover of a silent broker, which takes Kafka 7 to 9 s by default.
+   * Producers then wait for that broker until their request timeout, however short the gap was.
+   */
+  private static final long MIN_FAILOVER_MILLIS = 5000;
+
   /** The stored form. */
   record State(long responseMillis, long resumeMillis) {}
 
@@ -162,7 +168,8 @@ public final class WallClockObserver {
     responseMillis = nowMillis;
     if (gapMillis > IdlenessDetector.MIN_OUTAGE_MILLIS) {
       // Producers may have been cut off for as long, and their backoff has grown with that time.
-      resumeMillis = Math.max(resumeMillis, nowMillis + gapMillis);
+      long waitMillis = gapMillis > MIN_FAILOVER_MILLIS ? maxReconnectMillis : gapMillis;
+      resumeMillis = Math.max(resumeMillis, nowMillis + waitMillis);
     }
     resumeMillis = Math.min(resumeMillis, nowMillis + maxReconnectMillis);
     if (unreached == null

@@ -2,6 +2,7 @@ package io.weir.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.weir.api.AsyncOptions;
 import io.weir.api.DataStream;
@@ -11,6 +12,7 @@ import io.weir.api.Job;
 import io.weir.api.Windows;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.function.AsyncFunction;
+import io.weir.api.function.RecordContext;
 import io.weir.api.function.RecordContext;
 import io.weir.codec.json.Json;
 import io.weir.codec.json.JsonNaming;
@@ -96,6 +98,26 @@ final class AsyncMapTest {
       driver.pipeInput("items", ITEM, ITEM);
       assertThat(driver.readOutput("output", Item.class))
           .containsExactly(new Item("a", 0), new Item("a", 1));
+    }
+  }
+
+  @Test
+  void keepsTheContextOfACallValidForOtherThreads() {
+    var contexts = new ArrayList<RecordContext>();
+    Job job =
+        createJob(
+            (item, context) -> {
+              contexts.add(context);
+              return service.startCall(item, context);
+            },
+            OPTIONS);
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInputAt("items", 0, 10, ITEM);
+      driver.pipeInputAt("items", 0, 20, ITEM);
+      assertThat(driver.readOutput("output", Item.class)).hasSize(2);
+      assertThat(contexts)
+          .extracting(RecordContext::getPartition, RecordContext::getOffset, RecordContext::getTimestamp)
+          .containsExactly(tuple(0, 0L, 10L), tuple(0, 1L, 20L));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
 import static io.weir.protocol.job.RuntimeParameters.ALLOW_UNEQUAL_OFFSETS;
 import static io.weir.simulation.UpdateScenario.REGION_PARAMETER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,13 +9,16 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.api.AsyncOptions;
 import io.weir.api.DataStream;
+import io.weir.api.connector.StartPosition;
 import io.weir.api.function.RecordContext;
+import io.weir.protocol.job.Repair;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -161,6 +165,45 @@ final class AsyncMapSimulationTest {
     scenario.checkReadings("scored");
   }
 
+  /** The repeated records follow the pending ones, and each of those is published before. */
+  @SeededTest(seedCount = 4)
+  void keepsItsPendingCallsThroughRepairs(long seed) {
+    startJob(seed, Map.of("tasks", "3"));
+    failingIds.add(2);
+    List<Item> items = IntStream.range(0, 8).mapToObj(_ -> scenario.appendReading(0)).toList();
+    for (Repair repair :
+        List.of(
+            new Repair(0, Repair.Action.RESET_TIME, "readings", 0, null, items.get(1).timestamp()),
+            new Repair(0, Repair.Action.SET_POSITION, "readings", 0, 5L, null))) {
+      scenario.callLeader(leader -> leader.repairJob("job", repair)).join();
+      scenario.advanceClock(3000);
+    }
+    assertThat(scenario.readColumn("scored", "id")).containsExactly(0, 1);
+    failingIds.clear();
+    scenario.advanceClock(10_000);
+
+    for (String sinkId : List.of("scored", "first", "second")) {
+      assertThat(scenario.readColumn(sinkId, "id")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 5, 6, 7);
+    }
+  }
+
+  @SeededTest(seedCount = 4)
+  void repeatsItsPendingCallsAfterARewind(long seed) {
+    startJob(seed, Map.of("tasks", "3"));
+    failingIds.add(3);
+    List<Item> items = IntStream.range(0, 8).mapToObj(_ -> scenario.appendReading(0)).toList();
+
+    assertThat(rewindJob(items.get(4), Map.of()).exceptionNow())
+        .hasMessageContaining("pending calls", "readings:in-flight");
+    rewindJob(items.get(2 + (int) seed % 2), Map.of(ALLOW_PARTIAL_RESULTS, "readings:in-flight")).join();
+    failingIds.clear();
+    scenario.advanceClock(10_000);
+
+    assertThat(scenario.readColumn("scored", "id"))
+        .isEqualTo(
+            IntStream.concat(IntStream.range(0, 3), IntStream.range(2 + (int) seed % 2, 8)).boxed().toList());
+  }
+
   /** Adds stamps and a stateful consumer, rescales, and moves the calls between regions. */
   @SeededTest(seedCount = 24)
   void staysExactThroughUpdatesWhileCallsArePending(long seed) {
@@ -279,6 +322,11 @@ final class AsyncMapSimulationTest {
     var result = new CompletableFuture<Item>();
     scenario.queue.scheduleAfterMillis(CALL_MILLIS, () -> result.complete(item));
     return result;
+  }
+
+  private CompletableFuture<?> rewindJob(Item firstItem, Map<String, String> parameters) {
+    var position = StartPosition.atTime(Instant.ofEpochMilli(firstItem.timestamp()));
+    return scenario.callLeader(leader -> leader.rewindJob("job", spec -> spec.withParameters(parameters), position, false));
   }
 
   private void appendBacklog(int itemCount) {

@@ -34,7 +34,7 @@ public record RewindGapCheck(
           refusals.addFailure(
               UpdateCheck.RECORDS_IN_FLIGHT,
               id,
-              "the last checkpoint has records in flight, and those before the new position of source %s would be lost: let the job process them first"
+              "the last checkpoint has records in flight or pending calls, and those before the new position of source %s would be lost: let the job process them first"
                   .formatted(id));
         }
       }

@@ -7,6 +7,7 @@ import io.weir.api.function.AsyncFunction;
 import io.weir.api.io.Codec;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import java.util.ArrayDeque;
@@ -126,8 +127,12 @@ final class CallRunner {
   }
 
   private void startAttempt(Call call, long nowNanos) {
+    Object value = readValue(call);
+    // Another thread may read it, while the task continues with other records.
+    var metadata = new CurrentRecord(context.getTaskIndex());
+    metadata.copyFrom(context.record());
     CompletableFuture<Object> future =
-        requireNonNull(function.startCall(readValue(call), context.record()), "future is null");
+        requireNonNull(function.startCall(value, metadata), "future is null");
     var attempt = new Attempt(call, future, nowNanos + timeoutNanos);
     attempts.add(attempt);
     var _ = future.whenComplete(attempt);

@@ -65,6 +65,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** True if the log's own timestamps are those of its items. */
   boolean hasTimestamps;
 
+  /** True if a reader leaves the items unread that a broadcast join defers, as Kafka's does. */
+  boolean defersItems;
+
   /** The ids of the items that are read as heartbeats. */
   final Set<Integer> heartbeatIds = new HashSet<>();
 
@@ -287,6 +290,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
         while (position.getValue() < items.size()
             && !output.shouldPausePartition(position.getKey())) {
           Item item = items.get(position.getValue());
+          if (defersItems && output.shouldDeferRecord(position.getKey(), item.timestamp())) {
+            break;
+          }
           startIdentities.remove(position.getKey());
           var record = new SourceRecord();
           record.partition = position.getKey();

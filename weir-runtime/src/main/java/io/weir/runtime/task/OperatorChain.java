@@ -39,6 +39,7 @@ import io.weir.runtime.operator.source.WallClockObserver;
 import io.weir.runtime.operator.window.WindowOperators;
 import io.weir.runtime.plan.GraphChecks;
 import io.weir.runtime.plan.IncompleteWindows;
+import io.weir.runtime.plan.JoinBypasses;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
 import io.weir.runtime.plan.StreamProperties;
@@ -126,7 +127,7 @@ final class OperatorChain {
     boolean loading = store == null && setup.context().vertex().kind() == JobPlan.VertexKind.KEYED;
     operators.addFirst(loading ? new LoadingOperator() : createHeadOperator());
     if (source != null && operators.getLast() instanceof TemporalJoinOperator join) {
-      source.setFusedOperator(join);
+      source.setFusedOperator(join, JoinBypasses.hasBypass(setup.graph(), setup.vertexIndex()));
     }
   }
 

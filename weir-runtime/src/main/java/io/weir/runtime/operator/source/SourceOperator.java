@@ -62,6 +62,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final SourcePositions positions;
   private SourcePartition lastPartition;
   private @Nullable TemporalJoinOperator fusedOperator;
+  private boolean hasBypass;
   private @Nullable WallClockObserver wallClock;
   private long time = Times.UNKNOWN;
   private long leadLimit = Times.END;
@@ -130,8 +131,12 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     snapshotPartitionCount = partitions.size();
   }
 
-  /** Connects the broadcast join in this task, whose first input this source is. */
-  public void setFusedOperator(TemporalJoinOperator fusedOperator) {
+  /**
+   * Connects the broadcast join in this task, whose first input this source is. {@code hasBypass} is
+   * true if another branch takes its records too.
+   */
+  public void setFusedOperator(TemporalJoinOperator fusedOperator, boolean hasBypass) {
+    this.hasBypass = hasBypass;
     this.fusedOperator = fusedOperator;
   }
 
@@ -166,7 +171,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       return false;
     }
     if (fusedOperator != null && !eventTime.logTimeFromValues()) {
-      boolean requested = context.signals().isDraining() || (shared != null && shared.hasLimits());
+      boolean requested = hasBypass || context.signals().isDraining() || (shared != null && shared.hasLimits());
       deferral.startPoll(
           fusedOperator.getReleasedTime(), requested ? 0 : fusedOperator.getWaitingBytes());
     }

@@ -13,7 +13,6 @@ import io.weir.api.Windows;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.function.AsyncFunction;
 import io.weir.api.function.RecordContext;
-import io.weir.api.function.RecordContext;
 import io.weir.codec.json.Json;
 import io.weir.codec.json.JsonNaming;
 import io.weir.connector.kafka.KafkaSettings;
@@ -116,7 +115,8 @@ final class AsyncMapTest {
       driver.pipeInputAt("items", 0, 20, ITEM);
       assertThat(driver.readOutput("output", Item.class)).hasSize(2);
       assertThat(contexts)
-          .extracting(RecordContext::getPartition, RecordContext::getOffset, RecordContext::getTimestamp)
+          .extracting(
+              RecordContext::getPartition, RecordContext::getOffset, RecordContext::getTimestamp)
           .containsExactly(tuple(0, 0L, 10L), tuple(0, 1L, 20L));
     }
   }

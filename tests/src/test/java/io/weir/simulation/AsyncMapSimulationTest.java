@@ -183,7 +183,8 @@ final class AsyncMapSimulationTest {
     scenario.advanceClock(10_000);
 
     for (String sinkId : List.of("scored", "first", "second")) {
-      assertThat(scenario.readColumn(sinkId, "id")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 5, 6, 7);
+      assertThat(scenario.readColumn(sinkId, "id"))
+          .containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 5, 6, 7);
     }
   }
 
@@ -195,13 +196,16 @@ final class AsyncMapSimulationTest {
 
     assertThat(rewindJob(items.get(4), Map.of()).exceptionNow())
         .hasMessageContaining("pending calls", "readings:in-flight");
-    rewindJob(items.get(2 + (int) seed % 2), Map.of(ALLOW_PARTIAL_RESULTS, "readings:in-flight")).join();
+    rewindJob(items.get(2 + (int) seed % 2), Map.of(ALLOW_PARTIAL_RESULTS, "readings:in-flight"))
+        .join();
     failingIds.clear();
     scenario.advanceClock(10_000);
 
     assertThat(scenario.readColumn("scored", "id"))
         .isEqualTo(
-            IntStream.concat(IntStream.range(0, 3), IntStream.range(2 + (int) seed % 2, 8)).boxed().toList());
+            IntStream.concat(IntStream.range(0, 3), IntStream.range(2 + (int) seed % 2, 8))
+                .boxed()
+                .toList());
   }
 
   /** Adds stamps and a stateful consumer, rescales, and moves the calls between regions. */
@@ -326,7 +330,9 @@ final class AsyncMapSimulationTest {
 
   private CompletableFuture<?> rewindJob(Item firstItem, Map<String, String> parameters) {
     var position = StartPosition.atTime(Instant.ofEpochMilli(firstItem.timestamp()));
-    return scenario.callLeader(leader -> leader.rewindJob("job", spec -> spec.withParameters(parameters), position, false));
+    return scenario.callLeader(
+        leader ->
+            leader.rewindJob("job", spec -> spec.withParameters(parameters), position, false));
   }
 
   private void appendBacklog(int itemCount) {

@@ -228,7 +228,8 @@ final class WallClockOutageTest {
   private final class Detector implements ProcessFunction<Integer, Item, String> {
     @Override
     public void processRecord(Item item, ProcessContext<Integer, String> context) {
-      long deadlineMillis = (readsClock ? context.getWallClockTime() : item.timestamp()) + TIMEOUT_MILLIS;
+      long deadlineMillis =
+          (readsClock ? context.getWallClockTime() : item.timestamp()) + TIMEOUT_MILLIS;
       context.deleteWallClockTimer(context.getState(DEADLINE).getOrDefault(deadlineMillis));
       context.registerWallClockTimer(deadlineMillis);
       context.getState(DEADLINE).set(deadlineMillis);

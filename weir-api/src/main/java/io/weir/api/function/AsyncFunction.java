@@ -12,7 +12,8 @@ public interface AsyncFunction<T, R> {
   /**
    * Starts one attempt of the call for {@code value}. Any thread may complete the future, with a
    * result other than null. If it fails, or times out and is cancelled, Weir repeats the call, as
-   * it does after a recovery. An exception that this method throws fails the job. {@code context} stays valid after it has returned.
+   * it does after a recovery. An exception that this method throws fails the job. {@code context}
+   * stays valid after it has returned.
    */
   CompletableFuture<R> startCall(T value, RecordContext context);
 

@@ -51,7 +51,8 @@ final class RecordDeferral {
   /**
    * Precedes a poll in which the join releases the records below {@code joinTime} at once.
    *
-   * @param waitingBytes those of the join's waiting records, or 0 while a request or another branch needs the input
+   * @param waitingBytes those of the join's waiting records, or 0 while a request or another branch
+   *     needs the input
    */
   void startPoll(long joinTime, long waitingBytes) {
     long nowNanos = scheduler.getNanoTime();

@@ -132,8 +132,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   /**
-   * Connects the broadcast join in this task, whose first input this source is. {@code hasBypass} is
-   * true if another branch takes its records too.
+   * Connects the broadcast join in this task, whose first input this source is. {@code hasBypass}
+   * is true if another branch takes its records too.
    */
   public void setFusedOperator(TemporalJoinOperator fusedOperator, boolean hasBypass) {
     this.hasBypass = hasBypass;
@@ -171,7 +171,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       return false;
     }
     if (fusedOperator != null && !eventTime.logTimeFromValues()) {
-      boolean requested = hasBypass || context.signals().isDraining() || (shared != null && shared.hasLimits());
+      boolean requested =
+          hasBypass || context.signals().isDraining() || (shared != null && shared.hasLimits());
       deferral.startPoll(
           fusedOperator.getReleasedTime(), requested ? 0 : fusedOperator.getWaitingBytes());
     }

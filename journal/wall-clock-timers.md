@@ -39,7 +39,8 @@ time that it has been failing. Only the user knows the producers' longest backof
 
 That bound was wrong for a silent broker. With three brokers and Kafka's defaults, one was stopped with SIGSTOP. Its partitions had new leaders after 10 s, and the timers resumed after 20 s.
 A Java producer with default settings waited for the stopped broker until its request timeout, and delivered after 31 s, so all 20 meters of those partitions raised a false alarm.
-A gap of more than 5 s therefore waits for the whole `weir.max-reconnect-ms`. Doing so after every gap would delay alarms by 30 s for each pause of a worker. A cluster whose failover takes less than 5 s is not covered.
+After a gap of more than 5 s, the marks therefore stay at its start for the whole `weir.max-reconnect-ms`. Doing so after every gap would delay alarms by 30 s for each pause of a worker, so a faster failover needs producers with a shorter timeout.
+Ignoring all requests for that time failed in the simulator: a job that restarted every 10 s never raised an alarm. Each such gap now expires by itself.
 
 The price: a restart cannot be told from an outage of the log, so it delays alarms as one does. The age of an idle job's checkpoint counts as part of the gap.
 

@@ -16,6 +16,8 @@ import io.weir.store.MemoryStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -71,8 +73,22 @@ final class WallClockOutageTest {
     writeItems(0, 7000);
     log.reachable = true;
     writeItems(0, 24_000);
+    assertThat(findStallCause()).contains("wall-clock timers wait for producers");
 
     requireOnlyAlarmOfPartition1();
+    assertThat(findStallCause()).isNull();
+  }
+
+  @SeededTest(seedCount = 2)
+  void raisesAnAlarmWhileTheJobKeepsRestarting(long seed) {
+    startJob(seed);
+    alarms.addLine("1/silent", "1", 0);
+    for (int count = 0; count < 3; count++) {
+      cluster.workerIds.forEach(id -> cluster.restartNode(id, 6000));
+      writeItems(1, 25_000);
+    }
+
+    assertThat(alarms.isComplete()).isTrue();
   }
 
   @SeededTest(seedCount = 2)
@@ -163,6 +179,18 @@ final class WallClockOutageTest {
     alarms.addLine("1/silent", "1", 0);
     writeItems(1, 2 * TIMEOUT_MILLIS);
     assertThat(alarms.isComplete()).as(cluster::describeProgress).isTrue();
+  }
+
+  private String findStallCause() {
+    var cause = new AtomicReference<String>();
+    CompletableFuture<?> request =
+        cluster.callLeader(
+            leader -> {
+              cause.set(leader.getJob("job").stallCause());
+              return CompletableFuture.completedFuture(true);
+            });
+    assertThat(queue.runUntil(100, request::isDone)).isTrue();
+    return cause.get();
   }
 
   private void startJob(long seed) {

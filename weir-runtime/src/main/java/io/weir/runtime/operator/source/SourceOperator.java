@@ -332,7 +332,10 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public @Nullable String getStallCause() {
     String cause = reader.getStallCause();
-    return cause.isEmpty() ? null : cause;
+    if (!cause.isEmpty()) {
+      return cause;
+    }
+    return wallClock == null ? null : wallClock.getStallCause();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,12 +31,16 @@ public final class WallClockObserver {
 
   /**
    * A longer gap can be the failover of a silent broker, which takes Kafka 7 to 9 s by default.
-   * Producers then wait for that broker until their request timeout, however short the gap was.
+   * Producers then wait for that broker until their request timeout, however short the gap was. So
+   * the marks stay at the gap's start for {@code maxReconnectMillis} after its end.
    */
   private static final long MIN_FAILOVER_MILLIS = 5000;
 
   /** The stored form. */
-  record State(long responseMillis, long resumeMillis) {}
+  record State(long responseMillis, long resumeMillis, List<Gap> failovers) {}
+
+  /** The time between two answers of the log. */
+  record Gap(long startMillis, long endMillis) {}
 
   /**
    * The requests of one time.
@@ -47,7 +52,11 @@ public final class WallClockObserver {
       long epochMillis,
       boolean drained,
       CompletableFuture<Integer> partitionCount,
-      List<CompletableFuture<Long>> endOffsets) {}
+      List<CompletableFuture<Long>> endOffsets) {
+    Probe limitTime(long maxMillis) {
+      return new Probe(Math.min(epochMillis, maxMillis), drained, partitionCount, endOffsets);
+    }
+  }
 
   private final OperatorContext context;
   private final Scheduler scheduler;
@@ -70,6 +79,12 @@ public final class WallClockObserver {
   /** An earlier probe can lack the records that producers have held during an outage. */
   private long resumeMillis = Times.UNKNOWN;
 
+  /** The long gaps after which producers can still hold records. */
+  private final List<Gap> failovers = new ArrayList<>();
+
+  /** The time up to which producers have delivered their records. */
+  private long deliveredMillis;
+
   /** {@code partitionCountListener} adds to {@code partitions}, and is null if those are fixed. */
   WallClockObserver(
       OperatorContext context,
@@ -89,7 +104,12 @@ public final class WallClockObserver {
         context.restored().readSections(SECTION, State.class)) {
       responseMillis = Math.min(responseMillis, section.value().responseMillis());
       resumeMillis = Math.max(resumeMillis, section.value().resumeMillis());
+      // Each task of a rescaling restores the gaps of all.
+      section.value().failovers().stream()
+          .filter(gap -> !failovers.contains(gap))
+          .forEachOrdered(failovers::add);
     }
+    deliveredMillis = responseMillis;
   }
 
   /** Returns true if no frontier has the latest time yet. */
@@ -122,12 +142,20 @@ public final class WallClockObserver {
     }
   }
 
+  /** Returns null unless gaps between the log's answers delay the timers for long. */
+  @Nullable String getStallCause() {
+    return reachedMillis != Times.END && responseMillis - deliveredMillis > 2 * MIN_FAILOVER_MILLIS
+        ? "wall-clock timers wait for producers after a gap in the log's answers, for up to %s=%d"
+            .formatted(RuntimeParameters.MAX_RECONNECT, maxReconnectMillis)
+        : null;
+  }
+
   void finishLog() {
     reachedMillis = Times.END;
   }
 
   void writeSnapshot(SnapshotWriter snapshot) {
-    snapshot.putSection(SECTION, State.class, new State(responseMillis, resumeMillis));
+    snapshot.putSection(SECTION, State.class, new State(responseMillis, resumeMillis, failovers));
   }
 
   private Probe sendProbe(boolean drained) {
@@ -163,21 +191,31 @@ public final class WallClockObserver {
     if (partitionCountListener != null) {
       partitionCountListener.accept(probe.partitionCount().join());
     }
-    long nowMillis = scheduler.getEpochMillis();
+    recordResponse(scheduler.getEpochMillis());
+    if (probe.epochMillis() == Times.UNKNOWN || probe.epochMillis() < resumeMillis) {
+      return;
+    }
+    failovers.removeIf(gap -> probe.epochMillis() >= gap.endMillis() + maxReconnectMillis);
+    deliveredMillis =
+        failovers.stream().mapToLong(Gap::startMillis).reduce(responseMillis, Math::min);
+    if (unreached == null && hasAllEndOffsets(probe)) {
+      unreached = probe.limitTime(deliveredMillis);
+    }
+  }
+
+  private void recordResponse(long nowMillis) {
     long gapMillis = nowMillis - responseMillis;
-    responseMillis = nowMillis;
     if (gapMillis > IdlenessDetector.MIN_OUTAGE_MILLIS) {
       // Producers may have been cut off for as long, and their backoff has grown with that time.
-      long waitMillis = gapMillis > MIN_FAILOVER_MILLIS ? maxReconnectMillis : gapMillis;
-      resumeMillis = Math.max(resumeMillis, nowMillis + waitMillis);
+      resumeMillis = Math.max(resumeMillis, nowMillis + gapMillis);
     }
+    if (gapMillis > MIN_FAILOVER_MILLIS) {
+      failovers.add(new Gap(responseMillis, nowMillis));
+    }
+    responseMillis = nowMillis;
+    // A clock that was ahead must not prolong the waits.
     resumeMillis = Math.min(resumeMillis, nowMillis + maxReconnectMillis);
-    if (unreached == null
-        && probe.epochMillis() != Times.UNKNOWN
-        && probe.epochMillis() >= resumeMillis
-        && hasAllEndOffsets(probe)) {
-      unreached = probe;
-    }
+    failovers.replaceAll(gap -> new Gap(gap.startMillis(), Math.min(gap.endMillis(), nowMillis)));
   }
 
   /** A reader's default end offset is 0 or the largest long, and assumes a poll without a rest. */

@@ -1,17 +1,11 @@
 package io.weir.connector.kafka.source;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.InvalidPositionException;
-import io.weir.api.connector.SourceReader;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.ClientSettings;
 import io.weir.connector.kafka.client.ClientThread;
 import io.weir.connector.kafka.client.FetchedBatches;
-import io.weir.connector.kafka.client.LogOffsets;
 import io.weir.connector.kafka.client.LogRequests;
-import io.weir.connector.kafka.client.Route;
 import io.weir.connector.kafka.client.TopicLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -36,13 +29,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,25 +54,10 @@ public final class TopicFetcher {
   private static final long METADATA_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long LEADERLESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /**
-   * The least time between the starts of two fetches from a broker without a backlog. It adds up to
-   * this to the delay, and saves the engine and the broker most requests.
-   */
-  private static final long MIN_PACING_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.fetch-interval-ms", 4));
-
-  /** The same time while the task could only defer the result, since it holds earlier records. */
-  private static final long DEFERRED_PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** A silent broker or a partition without a leader delays only the snapshots of this period. */
-  private static final long MAX_AWAITED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
   private final String topic;
   private final boolean bounded;
-  private final boolean readsTombstones;
   private final OffsetCommitter committer;
-  private final PositionValidator validator;
-  private final TombstoneRetention retention;
+  private final CursorUpdater updater;
   private final RackPreference rack;
 
   /** The size of one fetch from all brokers. The task reads one while the next arrives. */
@@ -94,16 +70,11 @@ public final class TopicFetcher {
   private final List<PartitionCursor> cursors = new CopyOnWriteArrayList<>();
   private final Queue<FetchedBatches> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
-
-  /** True if the thread's wait may be for {@link #DEFERRED_PACING_NANOS}. */
-  private final AtomicBoolean awaitsRelease = new AtomicBoolean();
-
+  private final FetchPacer pacer = new FetchPacer(cursors);
   private final FetchOrder order = new FetchOrder();
   private final Set<FetchTarget> fetchingTargets = new HashSet<>();
-  private final Map<FetchTarget, Long> lastFetchNanos = new HashMap<>();
   private volatile int partitionCount;
   private volatile @Nullable RuntimeException failure;
-  private volatile long pacingNanos = MIN_PACING_NANOS;
 
   /** True after a failed fetch, which a change of leader may explain. */
   private boolean needsMetadata;
@@ -121,11 +92,9 @@ public final class TopicFetcher {
       Runnable wakeUp) {
     this.topic = topic;
     this.bounded = bounded;
-    this.readsTombstones = readsTombstones;
     this.committer =
         new OffsetCommitter(topic, group, context, this::admitCommit, this::getReadOffsets);
-    this.validator = new PositionValidator(topic, group);
-    this.retention = new TombstoneRetention(topic, group);
+    this.updater = new CursorUpdater(topic, group, readsTombstones);
     // The end offsets that bound a tombstone's age must be the leader's.
     this.rack = new RackPreference(readsTombstones ? "" : context.replicaZone());
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
@@ -218,9 +187,7 @@ public final class TopicFetcher {
   }
 
   void setFetchInterval(Duration interval) {
-    long previousNanos = pacingNanos;
-    pacingNanos = Math.max(MIN_PACING_NANOS, interval.toNanos());
-    if (pacingNanos < previousNanos) {
+    if (pacer.setFetchInterval(interval)) {
       thread.endWait();
     }
   }
@@ -230,40 +197,13 @@ public final class TopicFetcher {
    * suspends} is true, the further records of those partitions stay in Kafka.
    */
   void updateDeferrals(IntPredicate isDeferred, boolean suspends) {
-    boolean released = false;
-    boolean resumed = false;
-    for (PartitionCursor cursor : cursors) {
-      boolean deferred = isDeferred.test(cursor.partition);
-      if (cursor.suspended != (deferred && suspends)) {
-        cursor.suspended = deferred && suspends;
-        resumed |= !cursor.suspended;
-      }
-      if (deferred != cursor.deferred) {
-        cursor.awaited =
-            !deferred
-                && !cursor.isFinished()
-                && !cursor.fetching
-                && System.nanoTime() - cursor.requestNanos >= pacingNanos;
-        cursor.releaseNanos = System.nanoTime();
-        cursor.deferred = deferred;
-        released |= !deferred;
-      }
-    }
-    if ((released && awaitsRelease.getAndSet(false)) || resumed) {
+    if (pacer.updateDeferrals(isDeferred, suspends)) {
       thread.endWait();
     }
   }
 
   boolean isFetchingReleasedRecords() {
-    for (PartitionCursor cursor : cursors) {
-      if (cursor.awaited
-          && !cursor.paused
-          && !cursor.isInBacklog()
-          && System.nanoTime() - cursor.releaseNanos < MAX_AWAITED_NANOS) {
-        return true;
-      }
-    }
-    return false;
+    return pacer.isFetchingReleasedRecords();
   }
 
   /**
@@ -311,7 +251,7 @@ public final class TopicFetcher {
       TopicLayout layout = client.fetchLayout(topic);
       needsMetadata = false;
       for (PartitionCursor cursor : active) {
-        validator.checkTopicId(client, layout, cursor);
+        updater.checkTopicId(client, layout, cursor);
       }
       List<Node> leaders = layout.leaders();
       if (leaders.size() > partitionCount) {
@@ -384,11 +324,9 @@ public final class TopicFetcher {
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS);
     long nowNanos = System.nanoTime();
     for (Map.Entry<FetchTarget, List<PartitionCursor>> entry : cursorsByTarget.entrySet()) {
-      Long lastNanos = lastFetchNanos.get(entry.getKey());
-      long remainingNanos =
-          lastNanos == null ? 0 : lastNanos + selectPacingNanos(entry.getValue()) - nowNanos;
+      long remainingNanos = pacer.computeRemainingNanos(entry.getKey(), entry.getValue(), nowNanos);
       if (remainingNanos <= 0 || entry.getValue().stream().anyMatch(PartitionCursor::isInBacklog)) {
-        lastFetchNanos.put(entry.getKey(), nowNanos);
+        pacer.recordFetch(entry.getKey(), nowNanos);
         try {
           startFetch(client, layout, entry.getKey(), entry.getValue(), maxBytes);
         } catch (IOException exception) {
@@ -401,28 +339,8 @@ public final class TopicFetcher {
     return needsMetadata ? 0 : Math.ceilDiv(waitNanos, 1_000_000);
   }
 
-  private long selectPacingNanos(List<PartitionCursor> due) {
-    if (areAllDeferred(due)) {
-      awaitsRelease.set(true);
-      // A release between the first check and the flag ends no wait.
-      if (areAllDeferred(due)) {
-        return Math.max(pacingNanos, DEFERRED_PACING_NANOS);
-      }
-    }
-    return pacingNanos;
-  }
-
   private static boolean isAnyAwaited(List<PartitionCursor> selected) {
     return selected.stream().anyMatch(cursor -> cursor.awaited);
-  }
-
-  private static boolean areAllDeferred(List<PartitionCursor> due) {
-    for (PartitionCursor cursor : due) {
-      if (!cursor.deferred) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Returns the partitions to fetch, by idle target. */
@@ -465,10 +383,15 @@ public final class TopicFetcher {
             ? IsolationLevel.READ_UNCOMMITTED
             : IsolationLevel.READ_COMMITTED;
     if (bounded) {
-      resolveEndOffsets(client, layout, selected);
+      CursorUpdater.resolveEndOffsets(client, layout, selected);
     }
     for (PartitionCursor cursor : selected) {
-      resolveOffset(client, layout.leaders().get(cursor.partition), cursor);
+      if (updater.resolveStartOffset(client, layout.leaders().get(cursor.partition), cursor)) {
+        queue.add(
+            new FetchedBatches(
+                cursor.partition, cursor.offset, cursor.offset, false, 0, List.of(), null));
+        wakeUp.run();
+      }
     }
     order.sortCursors(selected);
     var partitions = new LinkedHashMap<TopicPartition, FetchRequest.PartitionData>();
@@ -483,10 +406,7 @@ public final class TopicFetcher {
     if (selected.size() < due.size() || isAnyAwaited(selected)) {
       waitMillis = 0;
     }
-    if (!readsTombstones && target.route() == Route.DATA) {
-      // The broker responds in order, so the sample of this fetch has the setting.
-      retention.startRefreshIfDue(client, target.broker());
-    }
+    updater.refreshRetentionIfDue(client, target);
     client.startFallibleRequest(
         target.broker(),
         target.route(),
@@ -541,128 +461,17 @@ public final class TopicFetcher {
         if (cursor.equals(withheld) && cursor.acceptWithheldRecords(data)) {
           throw FetchResponses.createWithheldError(topic, cursor, broker);
         }
-        acceptData(client, layout, broker, cursor, data);
+        FetchedBatches fetched = updater.acceptData(client, layout, broker, cursor, data);
+        if (fetched != null) {
+          queuedBytes.addAndGet(fetched.sizeBytes());
+          queue.add(fetched);
+        }
       } catch (IOException exception) {
         // After a change of the leader, the partition continues with the others of the new one.
         cursor.isolated |=
             !(Errors.forCode(data.errorCode()).exception() instanceof InvalidMetadataException);
         recordFailure(List.of(cursor), exception, System.nanoTime() - startNanos);
       }
-    }
-  }
-
-  private static void resolveEndOffsets(
-      BrokerClient client, TopicLayout layout, List<PartitionCursor> selected) throws IOException {
-    Map<Integer, PartitionCursor> unresolved =
-        selected.stream()
-            .filter(cursor -> cursor.endOffset == Long.MAX_VALUE)
-            .collect(Collectors.toMap(cursor -> cursor.partition, cursor -> cursor));
-    if (!unresolved.isEmpty()) {
-      Map<Integer, Long> offsets =
-          LogOffsets.fetchStableOffsets(client, layout, unresolved.keySet());
-      unresolved.forEach(
-          (partition, cursor) -> cursor.endOffset = requireNonNull(offsets.get(partition)));
-    }
-  }
-
-  private long fetchOffset(BrokerClient client, Node leader, PartitionCursor cursor, long timestamp)
-      throws IOException {
-    return LogRequests.fetchOffset(
-        client, leader, new TopicPartition(topic, cursor.partition), timestamp);
-  }
-
-  private void resolveOffset(BrokerClient client, Node leader, PartitionCursor cursor)
-      throws IOException {
-    if (cursor.offset == SourceReader.EARLIEST_OFFSET) {
-      long startOffset = cursor.identity.startOffset();
-      cursor.offset =
-          startOffset >= 0
-              ? startOffset
-              : fetchOffset(client, leader, cursor, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-      cursor.validation = PartitionCursor.Validation.DONE;
-      queue.add(
-          new FetchedBatches(
-              cursor.partition, cursor.offset, cursor.offset, false, 0, List.of(), null));
-      wakeUp.run();
-    }
-  }
-
-  private boolean checkPosition(
-      BrokerClient client,
-      TopicLayout layout,
-      PartitionCursor cursor,
-      FetchResponseData.PartitionData data)
-      throws IOException {
-    try {
-      return validator.checkResponse(client, layout, cursor, data);
-    } catch (UncheckedIOException exception) {
-      // accept-log for the position may also discard the evidence of an expired tombstone.
-      if ((readsTombstones || cursor.tombstoneExpiry.hasPassedGap())
-          && exception.getCause() instanceof InvalidPositionException invalid
-          && cursor.tombstoneExpiry.describeExpiredGap(client, retention, cursor, data)
-              instanceof String gap) {
-        throw new UncheckedIOException(
-            new InvalidPositionException(
-                cursor.partition,
-                invalid.getReason(),
-                invalid.getResumeOffset(),
-                "%s. In addition, %s: first write the tombstones of that period again"
-                    .formatted(invalid.getMessage(), gap)));
-      }
-      throw exception;
-    }
-  }
-
-  private void acceptData(
-      BrokerClient client,
-      TopicLayout layout,
-      Node broker,
-      PartitionCursor cursor,
-      FetchResponseData.PartitionData data)
-      throws IOException {
-    if (FetchResponse.isPreferredReplica(data)) {
-      cursor.acceptRedirection(layout, data);
-      return;
-    }
-    FetchResponses.confirmDivergence(client, layout, broker, cursor, data);
-    FetchedBatches fetched;
-    try {
-      if (cursor.lastFetchWasScan) {
-        cursor.acceptScan(
-            topic,
-            data,
-            () ->
-                fetchOffset(
-                    client,
-                    layout.leaders().get(cursor.partition),
-                    cursor,
-                    ListOffsetsRequest.LATEST_TIMESTAMP));
-        return;
-      }
-      if (!checkPosition(client, layout, cursor, data)) {
-        return;
-      }
-      if (readsTombstones) {
-        cursor.tombstoneExpiry.checkResponse(client, broker, retention, cursor, data);
-      } else {
-        cursor.tombstoneExpiry.recordResponse(client, broker, retention, cursor, data);
-      }
-      fetched = cursor.acceptData(data);
-    } catch (CorruptRecordException exception) {
-      cursor.updateLag(data.lastStableOffset());
-      throw new IOException(
-          "cannot read topic=%s partition=%d offset=%d from broker=%s: %s"
-              .formatted(
-                  topic,
-                  cursor.partition,
-                  Math.max(cursor.offset, cursor.getFetchOffset()),
-                  broker,
-                  exception.getMessage()),
-          exception);
-    }
-    if (fetched.lastBatch() != null || fetched.finished()) {
-      queuedBytes.addAndGet(fetched.sizeBytes());
-      queue.add(fetched);
     }
   }
 }

@@ -74,9 +74,13 @@ public final class OutputCapture {
     buffers = edges.channels.stream().map(_ -> new ByteWriter()).toArray(ByteWriter[]::new);
   }
 
+  /** Retains at most {@code maxBytes}, although each buffer can have held all records in turn. */
   public void clearRecords() {
-    for (ByteWriter buffer : buffers) {
-      buffer.setPosition(0);
+    for (int index = 0; index < buffers.length; index++) {
+      if (buffers[index].getArray().length > maxBytes / buffers.length) {
+        buffers[index] = new ByteWriter(0);
+      }
+      buffers[index].setPosition(0);
     }
     byteCount = 0;
     target = NO_TARGET;

@@ -197,6 +197,11 @@ final class SpeculativeFiringTest {
     new Simulation(seed, directory, ScoringJob::new).runSimulation();
   }
 
+  @SeededTest(seedCount = 20)
+  void publishesTheSameResultsWithEarlyResultsAndExpiringState(long seed) {
+    new Simulation(seed, directory, ExpiringHistoryJob::new).runSimulation();
+  }
+
   @SeededTest(seedCount = 15)
   void freesTheResultsOfEndedAttempts(long seed) {
     assertThat(new Simulation(seed, directory, ScoringJob::new).runAndCountTransientBytes())

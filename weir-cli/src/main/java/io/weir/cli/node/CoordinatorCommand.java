@@ -10,6 +10,7 @@ import io.weir.cli.process.ProcessUmask;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.ReplicaWarmUp;
 import io.weir.coordinator.membership.Membership;
+import io.weir.coordinator.membership.NodeCollector;
 import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.raft.RatisLog;
 import io.weir.coordinator.state.JobStore;
@@ -87,13 +88,20 @@ public final class CoordinatorCommand {
             clusterStore.deriveNodeSecret(secret),
             false,
             tlsContext);
-    Network verifiedNetwork = SameStoreNetwork.announceProcess(network, store, scheduler);
+    SameStoreNetwork verifiedNetwork = SameStoreNetwork.announceProcess(network, store, scheduler);
     var state = new ReplicatedState();
     var log =
         RatisLog.openLog(
             scheduler, verifiedNetwork, options.getCoordinators(), logDirectory, store, state);
     var jobStore = new JobStore(store);
     new ReplicaWarmUp(scheduler, state, jobStore).scheduleRound();
+    new NodeCollector(
+            verifiedNetwork,
+            store,
+            scheduler,
+            options.coordinators.keySet(),
+            () -> log.getLeaderTerm() != 0)
+        .scheduleRound();
     var coordinator =
         new Coordinator(new Coordinator.Services(scheduler, verifiedNetwork, log, state, jobStore));
     network.startNetwork();

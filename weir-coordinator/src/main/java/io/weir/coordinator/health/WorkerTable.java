@@ -143,6 +143,9 @@ public final class WorkerTable {
 
   /** Returns true if the heartbeat shows that some process has ended. */
   public boolean recordHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
+    if (!workers.containsKey(sender)) {
+      removeMissingWorkers();
+    }
     Worker worker =
         workers.computeIfAbsent(sender, _ -> new Worker(sender, getMillis(), heartbeat));
     if (latestById.get(sender.id()) instanceof Worker latest
@@ -390,13 +393,20 @@ public final class WorkerTable {
 
   /** Returns the workers of the last hour, running or not, except the drained ones. */
   public List<NodeAddress> listKnown() {
-    latestById
-        .values()
-        .removeIf(worker -> getMillis() - worker.lastSeenMillis > MISSING_WORKER_MILLIS);
+    removeMissingWorkers();
     return latestById.values().stream()
         .filter(worker -> worker.heartbeat.exclusion() != Exclusion.DRAINED)
         .map(worker -> worker.address)
         .toList();
+  }
+
+  /** Bounds the table where each process has a new id. */
+  private void removeMissingWorkers() {
+    long limitMillis = getMillis() - MISSING_WORKER_MILLIS;
+    workers.values().removeIf(worker -> worker.lastSeenMillis < limitMillis);
+    latestById.values().removeIf(worker -> worker.lastSeenMillis < limitMillis);
+    firstRefusalMillis.values().removeIf(refusalMillis -> refusalMillis < limitMillis);
+    ended.retainAll(firstRefusalMillis.keySet());
   }
 
   /** Returns the latest reports of an attempt by worker index, with null where none has arrived. */

@@ -17,7 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,18 +33,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class SameStoreNetwork implements Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(SameStoreNetwork.class);
-  private static final String PREFIX = "coordinator/processes/";
+  static final String PREFIX = "coordinator/processes/";
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(1);
   private static final int MAX_PENDING_COUNT = 256;
 
   private record ProcessId(String nodeId, long incarnation) {
-    String getNodePrefix() {
-      return PREFIX + UUID.nameUUIDFromBytes(nodeId.getBytes(StandardCharsets.UTF_8));
-    }
-
     /** Differs between processes, since a killed one's write can land after its successor's. */
     String getObjectName() {
-      return getNodePrefix() + "-" + Long.toHexString(incarnation);
+      return formatNodePrefix(nodeId) + "-" + Long.toHexString(incarnation);
     }
   }
 
@@ -64,22 +64,22 @@ public final class SameStoreNetwork implements Network {
   }
 
   /** Blocks until {@code store} has the incarnation of this process, and no earlier one. */
-  public static Network announceProcess(Network network, ObjectStore store, Scheduler scheduler)
+  public static SameStoreNetwork announceProcess(Network network, ObjectStore store, Scheduler scheduler)
       throws InterruptedException {
     NodeAddress local = network.getLocalAddress();
     var process = new ProcessId(local.id(), local.incarnation());
     while (true) {
       try {
         List<String> earlierNames =
-            store.listObjects(process.getNodePrefix(), "").stream()
+            store.listObjects(formatNodePrefix(local.id()), "").stream()
                 .map(ObjectInfo::name)
                 .filter(name -> !name.equals(process.getObjectName()))
                 .toList();
-        store.putObject(
-            process.getObjectName(),
-            ObjectContent.wrapBytes(local.id().getBytes(StandardCharsets.UTF_8)));
+        writeAnnouncement(store, process);
         store.deleteObjects(earlierNames);
-        return new SameStoreNetwork(network, store, scheduler);
+        var verified = new SameStoreNetwork(network, store, scheduler);
+        verified.scheduleRenewal(process);
+        return verified;
       } catch (IOException exception) {
         LOGGER.warn("waiting until the store accepts a write: {}", exception.toString());
         Thread.sleep(RETRY_INTERVAL);
@@ -122,6 +122,51 @@ public final class SameStoreNetwork implements Network {
     network.addPeerListener(listener);
   }
 
+  static String formatNodePrefix(String nodeId) {
+    return PREFIX + UUID.nameUUIDFromBytes(nodeId.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static String removeIncarnation(String objectName) {
+    return objectName.replaceFirst("-[0-9a-f]+$", "");
+  }
+
+  /**
+   * Forgets the processes that have sent nothing since the last call, except those of {@code
+   * retainedIds}, and returns the ids of the others.
+   */
+  Set<String> removeSilentPeers(Set<String> retainedIds) {
+    peers
+        .values()
+        .removeIf(
+            peer -> !peer.active.getAndSet(false) && !retainedIds.contains(peer.process.nodeId()));
+    return peers.keySet().stream().map(ProcessId::nodeId).collect(Collectors.toSet());
+  }
+
+  private static void writeAnnouncement(ObjectStore store, ProcessId process) throws IOException {
+    store.putObject(
+        process.getObjectName(),
+        ObjectContent.wrapBytes(process.nodeId().getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private void scheduleRenewal(ProcessId process) {
+    scheduler.scheduleAction(
+        RENEWAL_INTERVAL.toNanos(),
+        () -> scheduler.executeBlocking(() -> renewAnnouncement(process)));
+  }
+
+  /** Replaces an object that the {@link NodeCollector} has deleted, but not a successor's. */
+  private void renewAnnouncement(ProcessId process) {
+    try {
+      if (!store.hasObject(process.getObjectName())
+          && store.listObjects(formatNodePrefix(process.nodeId()), "").isEmpty()) {
+        writeAnnouncement(store, process);
+      }
+    } catch (IOException | UncheckedIOException exception) {
+      LOGGER.warn("cannot announce node id={}: {}", process.nodeId(), exception.toString());
+    }
+    scheduleRenewal(process);
+  }
+
   private boolean isAnnounced(ProcessId process) {
     try {
       if (ClusterIdentity.readIfPresent(store, process.getObjectName()).isPresent()) {
@@ -139,6 +184,7 @@ public final class SameStoreNetwork implements Network {
   private final class Peer {
     private final ProcessId process;
     private final List<Runnable> pendingDeliveries = new ArrayList<>();
+    private final AtomicBoolean active = new AtomicBoolean(true);
     private State state = State.UNVERIFIED;
 
     Peer(ProcessId process) {
@@ -146,6 +192,7 @@ public final class SameStoreNetwork implements Network {
     }
 
     synchronized void deliverMessage(Runnable delivery) {
+      active.set(true);
       if (state == State.ADMITTED) {
         delivery.run();
       } else if (state != State.REFUSED && pendingDeliveries.size() < MAX_PENDING_COUNT) {

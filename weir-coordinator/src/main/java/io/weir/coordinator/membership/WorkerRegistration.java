@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps a worker from starting while the last process with its id still answers. */
 public final class WorkerRegistration {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistration.class);
-  private static final String PREFIX = "coordinator/workers/";
+  static final String PREFIX = "coordinator/workers/";
   private static final long REPLY_TIMEOUT_MILLIS = 2000;
   private static final byte REQUEST = 0;
   private static final byte REPLY = 1;
@@ -40,7 +40,7 @@ public final class WorkerRegistration {
             replied.complete(true);
           }
         });
-    String name = PREFIX + UUID.nameUUIDFromBytes(local.id().getBytes(UTF_8));
+    String name = formatName(local.id());
     try {
       NodeAddress former =
           ClusterIdentity.readIfPresent(store, name)
@@ -59,6 +59,10 @@ public final class WorkerRegistration {
       // No result depends on unique ids, since the protocols address incarnations.
       LOGGER.warn("cannot check that id={} is unique: {}", local.id(), exception.toString());
     }
+  }
+
+  static String formatName(String workerId) {
+    return PREFIX + UUID.nameUUIDFromBytes(workerId.getBytes(UTF_8));
   }
 
   private static boolean isRunning(

@@ -1,6 +1,7 @@
 package io.weir.protocol.control;
 
 import io.weir.api.store.ObjectContent;
+import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +59,16 @@ public final class StoreProbe {
     return stored;
   }
 
-  private static String formatName(String nodeId) {
+  /** Returns the names of all nodes' probes. */
+  public static List<String> listProbes(ObjectStore store) throws IOException {
+    return store.listObjects(PREFIX, "").stream()
+        .map(ObjectInfo::name)
+        .filter(name -> name.matches(PREFIX + "[0-9a-f]+(-large)?"))
+        .toList();
+  }
+
+  /** Returns the name of the object that {@link #writeProbe} writes. */
+  public static String formatName(String nodeId) {
     return PREFIX + Integer.toHexString(nodeId.hashCode());
   }
 }

@@ -1,0 +1,48 @@
+package io.weir.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.coordinator.health.WorkerTable;
+import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.control.Exclusion;
+import io.weir.protocol.format.Release;
+import io.weir.protocol.net.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("simulation")
+final class WorkerTableTest {
+  private final EventQueue queue = new EventQueue(1);
+  private final SimulatedNode node =
+      new SimulatedNode(queue, new TreeMap<>(), new CreditLedger(queue), "coordinator", "host");
+  private final WorkerTable table = new WorkerTable(node, Release.CURRENT);
+
+  @Test
+  void forgetsAWorkerAfterAnHour() {
+    NodeAddress silent = startWorker("silent");
+    NodeAddress ended = startWorker("ended");
+    table.markEnded(ended);
+    queue.runUntil(3_500_000, () -> false);
+    NodeAddress recent = startWorker("recent");
+    assertThat(table.getWorker(silent)).isNotNull();
+    assertThat(table.hasEnded(ended)).isTrue();
+
+    queue.runUntil(200_000, () -> false);
+    NodeAddress latest = startWorker("latest");
+    assertThat(table.getWorker(silent)).isNull();
+    assertThat(table.hasEnded(ended)).isFalse();
+    assertThat(table.listKnown()).containsExactlyInAnyOrder(recent, latest);
+  }
+
+  private NodeAddress startWorker(String id) {
+    var address = new NodeAddress(id, 1, "host", Map.of());
+    table.recordHeartbeat(
+        address,
+        new ControlMessage.Heartbeat(
+            1, 0, Exclusion.NONE, 0, node.getCpuTimes(), List.of(), List.of(), List.of()));
+    return address;
+  }
+}

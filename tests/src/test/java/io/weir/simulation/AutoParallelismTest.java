@@ -6,6 +6,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.UpdateScenario.Counted;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -48,6 +49,24 @@ final class AutoParallelismTest {
     assertThat(scenario.readColumn("counts", "count"))
         .containsExactlyInAnyOrderElementsOf(
             IntStream.rangeClosed(1, readingCount).boxed().toList());
+  }
+
+  @SeededTest(seedCount = 1)
+  void stopsFollowingAWorkerThatKeepsFailing(long seed) {
+    startJob(seed, AUTOMATIC);
+    int initialCount = getSpec().parallelism();
+    String id = scenario.cluster.addWorker();
+    var parallelisms = new ArrayList<Integer>();
+    for (int cycle = 0; cycle < 3; cycle++) {
+      scenario.advanceClock(50_000);
+      parallelisms.add(getSpec().parallelism());
+      scenario.cluster.restartNode(id, 320_000);
+      scenario.advanceClock(320_000);
+      assertThat(getSpec().parallelism()).isEqualTo(initialCount);
+    }
+    assertThat(parallelisms).containsExactly(initialCount + 1, initialCount + 1, initialCount);
+    scenario.advanceClock(140_000);
+    assertThat(getSpec().parallelism()).as("once it stays").isEqualTo(initialCount + 1);
   }
 
   @SeededTest(seedCount = 2)

@@ -75,11 +75,17 @@ public final class ParallelismPolicy {
     if (threadCount != 0
         && threadCount != parallelism
         && nowMillis - progress.unchangedSinceMillis >= delayMillis
+        && (threadCount < parallelism || areWorkersTrusted())
         && nowMillis >= progress.retryMillis
         && progress.update.isDone()
         && acceptsUpdate(job)) {
       rescaleJob(job, progress);
     }
+  }
+
+  /** A worker must stay longer after each return, so the parallelism stops following it. */
+  private boolean areWorkersTrusted() {
+    return workers.listTrusted(INCREASE_DELAY_MILLIS).size() == workers.listAvailable().size();
   }
 
   /** A user's request comes first, and a stalled job reaches no checkpoint with empty channels. */

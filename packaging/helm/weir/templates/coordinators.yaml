@@ -10,6 +10,8 @@ spec:
   replicas: {{ $values.replicas }}
   # No replica is ready before a majority runs. An update still replaces one at a time.
   podManagementPolicy: Parallel
+  # A release that fails at its first heartbeats must not replace a second replica.
+  minReadySeconds: 5
   serviceName: {{ $name }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}

@@ -9,6 +9,7 @@ import io.weir.protocol.format.Release;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Restart or replace a node of a cluster on this machine.")
 public final class NodeCommand {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
+
+  /** A replica can catch up before it has handled a heartbeat, which workers send each second. */
+  private static final Duration MIN_UPTIME = Duration.ofSeconds(2);
 
   /** The option that selects a node. */
   @SuppressWarnings("NullAway.Init")
@@ -105,6 +109,12 @@ public final class NodeCommand {
     cluster.stopNodes(List.of(node));
     cluster.startNodes(List.of(node), () -> true);
     waitForReplicas(client, node.id()::equals, node.id() + " runs but has not caught up");
+    LockSupport.parkNanos(MIN_UPTIME.toNanos());
+    if (node.findProcess().isEmpty()) {
+      throw new IOException(
+          "%s has ended after its restart, so no further node is restarted: see %s"
+              .formatted(node.id(), node.getLogFile()));
+    }
   }
 
   private static void restartWorker(LocalCluster cluster, ApiClient client, LocalNode node)

@@ -26,8 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,9 +67,8 @@ class BrowserTest {
   private final SampleJob job = new SampleJob(1000);
   private final FakeControl control = new FakeControl(job);
   private final List<String> peerUrls = new CopyOnWriteArrayList<>();
-  private final AtomicLong clockOffsetMillis = new AtomicLong();
-  private final ClusterMonitor monitor =
-      new ClusterMonitor(() -> System.currentTimeMillis() + clockOffsetMillis.get());
+  private volatile LongSupplier clock = System::currentTimeMillis;
+  private final ClusterMonitor monitor = new ClusterMonitor(() -> clock.getAsLong());
   @TempDir Path directory;
   private ApiServer server;
   private String url;
@@ -338,7 +337,7 @@ class BrowserTest {
   void showsAnOutageThatEndedMinutesAgo() throws IOException {
     recordOutage();
     openJob();
-    waitForText("#staleness h2", "Output age peaked at 55.");
+    waitForText("#staleness h2", "Output age peaked at 55.0 s");
     assertThat(browser.findElements(By.cssSelector("#staleness rect.saturated")))
         .hasSizeBetween(11, 12);
     waitForText("#figures", "Last commit age250 ms");
@@ -470,11 +469,14 @@ class BrowserTest {
   /** Adds 5 minutes of history, in which a sink was down for 55 s while checkpoints continued. */
   private void recordOutage() {
     synchronized (monitor) {
+      long endMillis = System.currentTimeMillis();
       for (int second = -300; second <= 0; second++) {
-        clockOffsetMillis.set(1000L * second);
+        long sampleMillis = endMillis + 1000L * second;
+        clock = () -> sampleMillis;
         job.stallCause = second >= -200 && second <= -145 ? "a sink retries" : null;
         monitor.addViews(control.listJobs());
       }
+      clock = System::currentTimeMillis;
     }
   }
 

@@ -34,11 +34,14 @@ final class NodeRestartTest {
       String firstId = followers.getFirst().path("id").asText();
       String secondId = followers.getLast().path("id").asText();
 
-      TestCluster.Command restart = cluster.startWeir("node restart --id " + firstId + "," + secondId);
+      TestCluster.Command restart =
+          cluster.startWeir("node restart --id " + firstId + "," + secondId);
       waitForReplica(client, firstId, false);
       waitForReplica(client, firstId, true);
       Thread.sleep(500);
-      long pid = Long.parseLong(Files.readString(directory.resolve("cluster/pids/" + firstId + ".pid")).strip());
+      long pid =
+          Long.parseLong(
+              Files.readString(directory.resolve("cluster/pids/" + firstId + ".pid")).strip());
       ProcessHandle.of(pid).orElseThrow().destroyForcibly();
 
       assertThat(restart.awaitResult().output()).contains(firstId + " has ended after its restart");

@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.membership.NodeCollector;
 import io.weir.coordinator.membership.SameStoreNetwork;
+import io.weir.coordinator.membership.WorkerRegistration;
+import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.io.IOException;
-import java.util.function.BooleanSupplier;
-import io.weir.coordinator.membership.NodeCollector;
-import io.weir.coordinator.membership.WorkerRegistration;
-import io.weir.protocol.control.StoreProbe;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -106,7 +106,11 @@ final class SameStoreNetworkTest {
     SameStoreNetwork network = startProcess("collector", store);
     network.setReceiver(Network.COORDINATOR_PROTOCOL, (_, _) -> {});
     new NodeCollector(
-            network, store, nodes.get("collector"), Set.of("collector", "follower"), leadershipCheck)
+            network,
+            store,
+            nodes.get("collector"),
+            Set.of("collector", "follower"),
+            leadershipCheck)
         .scheduleRound();
     return network;
   }
@@ -127,7 +131,8 @@ final class SameStoreNetworkTest {
     }
   }
 
-  private SameStoreNetwork startProcess(String id, ObjectStore processStore) throws InterruptedException {
+  private SameStoreNetwork startProcess(String id, ObjectStore processStore)
+      throws InterruptedException {
     var node = new SimulatedNode(queue, nodes, new CreditLedger(queue), id, "host");
     // A simulated incarnation is the number of past events.
     queue.runUntil(1000, () -> false);

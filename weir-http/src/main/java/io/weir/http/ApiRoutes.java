@@ -80,6 +80,7 @@ final class ApiRoutes {
       monitor.addViews(control.listJobs());
     } catch (HttpException _) {
       // This replica does not lead. It keeps its totals, which must not fall if it leads again.
+      monitor.markInterruption();
     } catch (RuntimeException exception) {
       // The executor would not repeat a call that throws.
       LOGGER.warn("cannot sample the jobs", exception);

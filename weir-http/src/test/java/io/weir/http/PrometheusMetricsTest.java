@@ -69,6 +69,42 @@ final class PrometheusMetricsTest {
         .doesNotContain("le=\"1.0\"");
   }
 
+  @Test
+  void dropsAMetricThatAnUpdateRemoves() throws IOException {
+    var job = new SampleJob(2);
+    var monitor = new ClusterMonitor(() -> 0);
+    monitor.addViews(List.of(job.createView(3)));
+    job.attempt = 2;
+    job.counterName = "renamed";
+    assertThat(scrapeJob(monitor, job.createView(1)))
+        .contains("metric=\"renamed\"} 200.0", "metric=\"size\",le=\"1.0\"} 8\n")
+        .doesNotContain("parsed");
+  }
+
+  @Test
+  void omitsWhatAnotherLeaderHasCounted() throws IOException {
+    var job = new SampleJob(2);
+    var monitor = new ClusterMonitor(() -> 0);
+    monitor.addViews(List.of(job.createView(3)));
+    monitor.markInterruption();
+    job.attempt = 2;
+    job.errors.add(new RegionRecord.Failure(1, 0, new JobError("lost", "", "", "", false)));
+    monitor.addViews(List.of(job.createView(3600)));
+    assertThat(scrapeJob(monitor, job.createView(3601)))
+        .contains(
+            "weir_vertex_records_total{job_name=\"sample\",vertex=\"input\"} 800.0",
+            "weir_region_restarts_total{job_name=\"sample\",job_region=\"main\"} 0.0");
+  }
+
+  @Test
+  void escapesAStallCauseInItsLabel() throws IOException {
+    var job = new SampleJob(2);
+    job.stallCause = "\"} 1\nweir_injected{a=\"\\";
+    assertThat(scrapeJob(new ClusterMonitor(() -> 0), job.createView(1)))
+        .contains("weir_job_stall_cause{cause=\"\\\"} 1")
+        .doesNotContain("\nweir_injected");
+  }
+
   private static String scrapeJob(ClusterMonitor monitor, JobView view) throws IOException {
     var metrics = new PrometheusMetrics();
     metrics.addJobs(List.of(monitor.createSnapshot(view)));

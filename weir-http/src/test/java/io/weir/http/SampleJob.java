@@ -52,6 +52,7 @@ final class SampleJob {
   /** That of the job's histogram. */
   volatile double bound = 1;
 
+  volatile String counterName = "parsed";
   volatile boolean running = true;
   volatile String stallCause;
   volatile RegionRecord.State state = RegionRecord.State.RUNNING;
@@ -163,15 +164,16 @@ final class SampleJob {
         null,
         SOURCE_LAG,
         vertexIndex == 0 ? Map.of("LATE", elapsedSeconds) : Map.of(),
-        vertexIndex == 1
-            ? List.of(
-                new MetricValue("parsed", List.of(), List.of(recordCount), 0),
-                new MetricValue(
-                    "size",
-                    List.of(bound),
-                    List.of(elapsedSeconds, 0L),
-                    0.5 * (double) elapsedSeconds))
+        vertexIndex == 1 || (vertexIndex == 0 && taskIndex == 0)
+            ? createMetrics(vertexIndex == 1 ? elapsedSeconds : 0)
             : List.of());
+  }
+
+  private List<MetricValue> createMetrics(long elapsedSeconds) {
+    return List.of(
+        new MetricValue(counterName, List.of(), List.of(elapsedSeconds * RECORDS_PER_SECOND), 0),
+        new MetricValue(
+            "size", List.of(bound), List.of(elapsedSeconds, 0L), 0.5 * (double) elapsedSeconds));
   }
 
   private JobPlan.Vertex createVertex(String id, JobPlan.VertexKind kind) {

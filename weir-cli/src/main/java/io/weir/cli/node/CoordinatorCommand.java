@@ -22,7 +22,6 @@ import io.weir.network.Binding;
 import io.weir.network.ClusterSecret;
 import io.weir.network.NodeNetwork;
 import io.weir.protocol.concurrent.ThreadScheduler;
-import io.weir.protocol.net.Network;
 import io.weir.store.ObjectStores;
 import io.weir.store.PrivateFiles;
 import java.io.IOException;

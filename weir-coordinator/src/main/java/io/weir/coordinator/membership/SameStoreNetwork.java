@@ -19,9 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,8 +64,8 @@ public final class SameStoreNetwork implements Network {
   }
 
   /** Blocks until {@code store} has the incarnation of this process, and no earlier one. */
-  public static SameStoreNetwork announceProcess(Network network, ObjectStore store, Scheduler scheduler)
-      throws InterruptedException {
+  public static SameStoreNetwork announceProcess(
+      Network network, ObjectStore store, Scheduler scheduler) throws InterruptedException {
     NodeAddress local = network.getLocalAddress();
     var process = new ProcessId(local.id(), local.incarnation());
     while (true) {

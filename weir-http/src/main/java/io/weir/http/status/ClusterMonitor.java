@@ -34,6 +34,11 @@ public final class ClusterMonitor {
     regions.forEach(view -> addView(view).sampleStaleness(view, epochMillisClock.getAsLong()));
   }
 
+  /** Notes that another coordinator may count the jobs' work until their next views. */
+  public synchronized void markInterruption() {
+    jobs.values().forEach(JobMonitor::markInterruption);
+  }
+
   /** Returns a series for each region of the job. */
   public synchronized List<StalenessHistory.Series> listStaleness(JobView view) {
     return view.listRegions().stream()

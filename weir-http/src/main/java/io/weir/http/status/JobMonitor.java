@@ -21,9 +21,18 @@ final class JobMonitor {
   private List<List<TaskSampler>> samplers = List.of();
   private int attempt;
 
+  /** True if the next view is only a baseline, since its increase is in another leader's totals. */
+  private boolean interrupted;
+
+  void markInterruption() {
+    interrupted = true;
+  }
+
   void addView(JobView view, long nowMillis) {
     Deployment deployment = view.record().deployment();
-    counters.addFailures(view.record().errors());
+    boolean counting = !interrupted;
+    interrupted = false;
+    counters.addFailures(view.record().errors(), counting);
     if (!view.record().isActive()) {
       samplers = List.of();
     }
@@ -37,7 +46,7 @@ final class JobMonitor {
     }
     for (AttemptReport report : view.reports()) {
       if (report != null) {
-        report.tasks().forEach(task -> addTask(deployment, task, nowMillis));
+        report.tasks().forEach(task -> addTask(deployment, task, counting, nowMillis));
         report
             .checkpoints()
             .forEach(checkpoint -> addCheckpoint(view.getRegionName(), checkpoint, nowMillis));
@@ -81,10 +90,11 @@ final class JobMonitor {
             .toList();
   }
 
-  private void addTask(Deployment deployment, AttemptReport.TaskReport task, long nowMillis) {
+  private void addTask(
+      Deployment deployment, AttemptReport.TaskReport task, boolean counting, long nowMillis) {
     AttemptReport.TaskReport previous =
         samplers.get(task.vertexIndex()).get(task.taskIndex()).addReport(task, nowMillis);
-    if (previous != null) {
+    if (previous != null && counting) {
       counters.addIncrease(
           deployment.plan().vertices().get(task.vertexIndex()).id(), previous, task);
     }

@@ -21,12 +21,12 @@ final class RegionCounters {
   private long restartCount;
   private int lastFailedAttempt;
 
-  /** Counts the failures that earlier calls did not have. */
-  void addFailures(List<RegionRecord.Failure> failures) {
+  /** Counts the failures that earlier calls did not have, or skips them unless {@code counting}. */
+  void addFailures(List<RegionRecord.Failure> failures, boolean counting) {
     for (RegionRecord.Failure failure : failures) {
       if (failure.attempt() > lastFailedAttempt) {
         lastFailedAttempt = failure.attempt();
-        restartCount++;
+        restartCount += counting ? 1 : 0;
       }
     }
   }
@@ -44,6 +44,10 @@ final class RegionCounters {
                         reason,
                         count - previous.rejectCounts().getOrDefault(reason, 0L),
                         Long::sum));
+    // The first task reports every declared metric, and an update may have removed some.
+    if (report.vertexIndex() == 0 && report.taskIndex() == 0) {
+      metricsByName.keySet().retainAll(report.metrics().stream().map(MetricValue::name).toList());
+    }
     Map<String, MetricValue> previousByName =
         previous.metrics().stream().collect(Collectors.toMap(MetricValue::name, value -> value));
     for (MetricValue value : report.metrics()) {

@@ -21,7 +21,13 @@ A pod's host label is its node's name, so that a standby is on another machine a
 ## Workers as a Deployment
 
 A StatefulSet would keep the ids, but it cannot start a pod before it stops one, and it does not replace the pod of an unreachable node. A Deployment's price is that a killed pod stays listed for an hour,
-and that each id leaves two small objects in the store.
+and that each id leaves up to three objects in the store, and an entry in each coordinator's tables.
+
+| option for those objects | problem |
+| --- | --- |
+| a worker deletes its own at its end | A killed pod does not. |
+| the leader deletes those of silent workers | A worker that was only cut off would be ignored for ever by a coordinator that has yet to verify it. |
+| **the same, and each node restores its announcement** | One request per node and minute. `NodeCollector` deletes after 60 to 90 minutes. |
 
 The zone comes from the pod's label. One workload per zone would work on older versions, but three StatefulSets update at the same time and lose the majority.
 
@@ -47,4 +53,5 @@ CPU utilization is the stock signal, and it fails in two cases: during an outage
 
 `ParallelismPolicy` repeats `job rescale --parallelism 0`, which is a prepared move. A fixed high parallelism would need no rescale, but each task adds to every checkpoint's cost.
 A rescale rolls back all regions, so it waits until the thread count has been constant for 30 s. It waits 5 minutes before a decrease: after the loss of a zone, a rescale would load all state a second time.
+A worker that ran for 50 s in every 6 minutes caused two rescales per cycle, so an increase now waits for the placement's doubling delay for returning workers.
 It drops the last request's overrides, such as `--allow-dropped-state`, as a user's update does.

@@ -6,6 +6,7 @@ Weir exported only gauges of the last 3 seconds. A reject or a restart between t
 
 Tasks count within an attempt. Summing their latest reports falls at each rollback and whenever a worker is silent, and Prometheus takes each fall for a reset, after which it counts the whole sum again.
 So the leader adds up each task's increases. A coordinator keeps its totals while it follows, for the same reason.
+When it leads again, its first view is only a baseline: adding that increase counted the other leader's period twice in a sum over all coordinators.
 
 | option for a job's own metrics | problem |
 | --- | --- |

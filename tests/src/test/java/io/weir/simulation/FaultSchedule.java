@@ -261,7 +261,11 @@ final class FaultSchedule {
       }
       case SAVEPOINT -> {
         var _ =
-            cluster.callLeader(leader -> leader.createSavepoint("job", new MemoryStore(() -> {})));
+            cluster.callLeader(
+                leader ->
+                    durationMillis % 2 == 0
+                        ? leader.createSavepoint("job", new MemoryStore(() -> {}))
+                        : leader.createScheduledSavepoint("job", new MemoryStore(() -> {})));
       }
       case REPAIR -> {
         var repair = new Repair(0, Repair.Action.ACCEPT_LOG, "source0", null, null, null);

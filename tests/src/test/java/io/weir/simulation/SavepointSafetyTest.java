@@ -55,6 +55,37 @@ final class SavepointSafetyTest {
     assertThat(location.listObjects("", "")).isEqualTo(objects);
   }
 
+  /** The delays cover the wait for the checkpoint, the write of its pin, and the copy. */
+  @SeededTest(seedCount = 3)
+  void refusesNoRequestDuringAScheduledSavepoint(long seed) throws IOException {
+    var scenario = new RescueScenario(seed, directory);
+    int preemptedCount = 0;
+    for (int delayMillis = 1; delayMillis < 600; delayMillis += 1 + delayMillis / 2) {
+      var location = new MemoryStore(() -> {});
+      CompletableFuture<?> scheduled =
+          scenario.cluster.callLeader(leader -> leader.createScheduledSavepoint("job", location));
+      scenario.advanceClock(delayMillis);
+      int parallelism = 2 + delayMillis % 2;
+      scenario.callLeader(
+          leader ->
+              scenario.queue.random.nextBoolean()
+                  ? leader.stopJob("job").thenApply(_ -> true)
+                  : leader
+                      .updateJob("job", spec -> spec.withParallelism(parallelism))
+                      .thenApply(_ -> true));
+      scenario.waitUntil(scheduled::isDone);
+      assertThat(Savepoint.existsIn(location)).isEqualTo(!scheduled.isCompletedExceptionally());
+      if (scheduled.isCompletedExceptionally()) {
+        assertThatThrownBy(scheduled::join).hasMessageContaining("another request");
+        preemptedCount += scheduled.exceptionNow().getMessage().contains("has another") ? 1 : 0;
+      }
+      scenario.callLeader(leader -> leader.updateJob("job", spec -> spec));
+      scenario.advanceClock(500);
+    }
+    assertThat(preemptedCount).isPositive();
+    scenario.finishJob();
+  }
+
   /** The second cluster's destination stands for one whose progress was deleted. */
   @Test
   void refusesARestoreWithoutItsProgressInAnotherCluster() throws IOException {

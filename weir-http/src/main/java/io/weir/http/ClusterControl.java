@@ -51,6 +51,9 @@ public interface ClusterControl {
   /** A null {@code location} selects one in the cluster's store. */
   SavepointStatus createSavepoint(String jobId, @Nullable String location, boolean pinFiles);
 
+  /** See {@link io.weir.coordinator.leader.Leader#createScheduledSavepoint}. */
+  void createScheduledSavepoint(String jobId, String location);
+
   /** Refuses a location to which {@link #createSavepoint} cannot write now. */
   void checkSavepointLocation(String location);
 

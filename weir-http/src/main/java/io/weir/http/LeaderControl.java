@@ -150,6 +150,15 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
+  public void createScheduledSavepoint(String jobId, String location) {
+    try (ObjectStore store = openTarget(location)) {
+      var _ = callLeader(leader -> leader.createScheduledSavepoint(jobId, store));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
   public void checkSavepointLocation(String location) {
     try (ObjectStore store = openTarget(location)) {
       var _ = callLeader(leader -> leader.checkSavepointLocation(store));

@@ -116,19 +116,13 @@ final class SavepointScheduler {
       }
       long nowMillis = epochMillisClock.getAsLong();
       long ageMillis = nowMillis - newestMillis.orElse(0L);
-      try {
-        // A time in the future is that of a leader with a wrong clock, and must not delay this one.
-        if (intervalElapsed || ageMillis < 0 || ageMillis >= schedule.intervalMillis()) {
-          long startMillis =
-              savepoints.isEmpty() ? nowMillis : Math.max(nowMillis, savepoints.lastKey() + 1);
-          Status next = describeSavepoint(status, schedule, series, startMillis);
-          var _ = control.createSavepoint(status.jobId, next.location, false);
-          status = next;
-          LOGGER.info("job={} has a scheduled savepoint at {}", status.jobName, status.location);
-        }
-      } finally {
-        // Failed tries must not fill the location either.
-        deleteSurplus(series, schedule);
+      // A time in the future is that of a leader with a wrong clock, and must not delay this one.
+      if (intervalElapsed || ageMillis < 0 || ageMillis >= schedule.intervalMillis()) {
+        long startMillis =
+            savepoints.isEmpty() ? nowMillis : Math.max(nowMillis, savepoints.lastKey() + 1);
+        Status next = describeSavepoint(status, schedule, series, startMillis);
+        writeSavepoint(series, next, schedule.retainedCount());
+        status = next;
       }
       return new Progress(
           schedule, Math.min(status.epochMillis, nowMillis) + schedule.intervalMillis(), status);
@@ -142,10 +136,28 @@ final class SavepointScheduler {
     }
   }
 
-  /** A location that refuses deletions still gets its savepoints, at the usual interval. */
-  private static void deleteSurplus(SavepointSeries series, SavepointSchedule schedule) {
+  /**
+   * Only a success deletes complete savepoints. Another one may lack files, since a deposed
+   * leader's description can arrive after their deletion.
+   */
+  private void writeSavepoint(SavepointSeries series, Status next, int retainedCount) {
     try {
-      series.deleteSurplus(schedule.retainedCount());
+      control.createScheduledSavepoint(next.jobId, Objects.requireNonNull(next.location));
+    } catch (RuntimeException exception) {
+      // Failed tries must not fill the location, but a successor's copy may be in progress.
+      if (control.isLeader()) {
+        deleteEarlier(series, next.epochMillis, Integer.MAX_VALUE);
+      }
+      throw exception;
+    }
+    LOGGER.info("job={} has a scheduled savepoint at {}", next.jobName, next.location);
+    deleteEarlier(series, next.epochMillis, retainedCount - 1);
+  }
+
+  /** A location that refuses deletions still gets its savepoints, at the usual interval. */
+  private static void deleteEarlier(SavepointSeries series, long startMillis, int retainedCount) {
+    try {
+      series.deleteEarlier(startMillis, retainedCount);
     } catch (IOException exception) {
       LOGGER.warn(
           "cannot delete the old savepoints of job={}: {}", series.jobId(), exception.toString());

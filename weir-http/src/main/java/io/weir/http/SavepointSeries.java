@@ -22,7 +22,7 @@ record SavepointSeries(ObjectStore store, String jobId) {
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
   private static final Pattern OBJECT_NAME =
-      Pattern.compile(".*/" + NAME_PREFIX + "([0-9]{8}T[0-9]{6}\\.[0-9]{3}Z)/(.*)");
+      Pattern.compile("(.*)/" + NAME_PREFIX + "([0-9]{8}T[0-9]{6}\\.[0-9]{3}Z)/(.*)");
 
   /**
    * Returns true if a schedule may delete the savepoint at {@code path}, which ends with a slash.
@@ -42,10 +42,10 @@ record SavepointSeries(ObjectStore store, String jobId) {
         jobId + "/",
         object -> {
           Matcher matcher = OBJECT_NAME.matcher(object.name());
-          if (matcher.matches()) {
+          if (matcher.matches() && matcher.group(1).equals(jobId)) {
             completeByTime.merge(
-                TIME_FORMAT.parse(matcher.group(1), Instant::from).toEpochMilli(),
-                matcher.group(2).equals(Savepoint.JOB_ID),
+                TIME_FORMAT.parse(matcher.group(2), Instant::from).toEpochMilli(),
+                matcher.group(3).equals(Savepoint.JOB_ID),
                 Boolean::logicalOr);
           }
         });
@@ -53,15 +53,13 @@ record SavepointSeries(ObjectStore store, String jobId) {
   }
 
   /**
-   * Keeps the newest {@code retainedCount} complete savepoints. It also keeps an incomplete one
-   * that is the newest of all, since a deposed leader may still finish it.
+   * Deletes the incomplete savepoints before the caller's try at {@code startMillis}, and the
+   * complete ones except for the newest {@code retainedCount}.
    */
-  void deleteSurplus(int retainedCount) throws IOException {
-    NavigableMap<Long, Boolean> savepoints = listSavepoints();
+  void deleteEarlier(long startMillis, int retainedCount) throws IOException {
     int completeCount = 0;
-    for (var entry : savepoints.descendingMap().entrySet()) {
-      boolean complete = entry.getValue();
-      if (complete ? ++completeCount > retainedCount : entry.getKey() < savepoints.lastKey()) {
+    for (var entry : listSavepoints().headMap(startMillis, false).descendingMap().entrySet()) {
+      if (!entry.getValue() || ++completeCount > retainedCount) {
         deleteSavepoint(formatPath(entry.getKey()) + "/");
       }
     }

@@ -113,8 +113,12 @@ final class FakeControl implements ClusterControl {
 
   @Override
   public SavepointStatus createSavepoint(String jobId, String location, boolean pinFiles) {
-    savepointListener.accept(location);
     return new SavepointStatus(location, 1, false, List.of());
+  }
+
+  @Override
+  public void createScheduledSavepoint(String jobId, String location) {
+    savepointListener.accept(location);
   }
 
   @Override

@@ -58,6 +58,56 @@ class SavepointSchedulerTest {
     assertThat(listStored()).hasSize(5).containsAll(foreignLocations);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"kept", "other-job-1"})
+  void countsNoSavepointOfASubdirectory(String name) throws IOException {
+    advanceClock(150);
+    writeSavepoint(
+        directory.resolve("sample-1/" + name + "/scheduled-20270115T080200.000Z").toString());
+    writeSavepoint(
+        directory.resolve("sample-1/" + name + "/scheduled-20270115T080210.000Z").toString());
+    failing = true;
+    advanceClock(100);
+    assertThat(listStored()).containsExactlyInAnyOrderElementsOf(completedLocations).hasSize(4);
+
+    failing = false;
+    advanceClock(60);
+    assertThat(listStored()).contains(completedLocations.get(1)).hasSize(4);
+  }
+
+  /** A deposed leader's delayed write can complete a savepoint whose files are already deleted. */
+  @Test
+  void keepsItsLastSavepointWhenADeletedOneGetsItsDescription() throws IOException {
+    job.parameters.put(RuntimeParameters.SAVEPOINT_COUNT, "1");
+    advanceClock(1);
+    failing = true;
+    advanceClock(200);
+    Path deleted = directory.resolve("sample-1/scheduled-20270115T080140.000Z");
+    Files.createFile(Files.createDirectory(deleted).resolve("savepoint"));
+    changeLeader();
+    advanceClock(200);
+    assertThat(listStored()).contains(completedLocations.getFirst());
+
+    failing = false;
+    advanceClock(60);
+    assertThat(listStored()).containsExactly(completedLocations.getLast());
+  }
+
+  @Test
+  void deletesNothingOnceItIsDeposed() throws IOException {
+    Path successorFile = directory.resolve("sample-1/scheduled-20270115T075959.000Z/jobs/data");
+    failing = true;
+    control.savepointListener =
+        location -> {
+          // The successor's clock is behind, and its copy is in progress.
+          control.leader = false;
+          createFile(successorFile);
+          writeSavepoint(location);
+        };
+    advanceClock(1);
+    assertThat(successorFile).exists();
+  }
+
   @Test
   void reportsAFailureAndKeepsTheEarlierSavepoints() throws IOException {
     advanceClock(150);
@@ -126,13 +176,18 @@ class SavepointSchedulerTest {
   }
 
   private void writeSavepoint(String location) {
+    createFile(Path.of(location, "jobs", "data"));
+    if (failing) {
+      throw new RefusalException("injected");
+    }
+    createFile(Path.of(location, "savepoint"));
+    completedLocations.add(location);
+  }
+
+  private static void createFile(Path file) {
     try {
-      Files.createFile(Files.createDirectories(Path.of(location, "jobs")).resolve("data"));
-      if (failing) {
-        throw new RefusalException("injected");
-      }
-      Files.createFile(Path.of(location, "savepoint"));
-      completedLocations.add(location);
+      Files.createDirectories(file.getParent());
+      Files.createFile(file);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

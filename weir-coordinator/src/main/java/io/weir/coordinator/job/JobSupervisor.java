@@ -205,7 +205,16 @@ public final class JobSupervisor implements ParentJob {
       Function<RegionSupervisor, HaltRequest> requestFactory,
       CutPolicy cut,
       RecordFactory recordFactory) {
-    if (findRequest() != null) {
+    JointRequest pending = findRequest();
+    if (pending != null && pending.isPreemptible()) {
+      pending.failRequest(new RefusalException("job " + getName() + " has another request"));
+      // A pin that is being written ends only with that write.
+      return pending
+          .result
+          .exceptionally(_ -> Map.of())
+          .thenComposeAsync(_ -> requestHalt(regions, requestFactory, cut, recordFactory), period);
+    }
+    if (pending != null) {
       throw new RefusalException(
           "job " + getName() + " is being changed or saved by another request");
     }

@@ -94,6 +94,11 @@ final class JointRequest {
     return requests.containsValue(new HaltRequest.Cancel());
   }
 
+  boolean isPreemptible() {
+    return requests.values().stream()
+        .anyMatch(request -> request instanceof HaltRequest.Pin pin && pin.preemptible());
+  }
+
   /** A fenced region publishes nothing, so an update fences none before all are ready. */
   boolean allowsTransition() {
     return !isUpdate()

@@ -206,7 +206,15 @@ public final class Leader {
 
   /** Writes a savepoint of a running or stopped job to the empty store {@code target}. */
   public CompletableFuture<Savepoint> createSavepoint(String nameOrId, ObjectStore target) {
-    return savepoints.createSavepoint(jobs.findJob(nameOrId), target, jobs.createSequence());
+    return savepoints.createSavepoint(
+        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), false));
+  }
+
+  /** Like {@link #createSavepoint}, but fails if another request precedes its checkpoint. */
+  public CompletableFuture<Savepoint> createScheduledSavepoint(
+      String nameOrId, ObjectStore target) {
+    return savepoints.createSavepoint(
+        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), true));
   }
 
   /** Fails unless {@code target} is empty and writable. The result is true. */

@@ -7,8 +7,12 @@ import io.weir.protocol.job.Repair;
 public sealed interface HaltRequest {
   long TIMEOUT_MILLIS = 60_000;
 
-  /** Pins a checkpoint, after which the attempt continues. */
-  record Pin(long pinId) implements HaltRequest {}
+  /**
+   * Pins a checkpoint, after which the attempt continues.
+   *
+   * @param preemptible true if a later request makes this one fail, instead of being refused
+   */
+  record Pin(long pinId, boolean preemptible) implements HaltRequest {}
 
   /** Stops the region and keeps its state. */
   record Stop() implements HaltRequest {}

@@ -70,7 +70,7 @@ public final class Savepoints {
 
   /** Writes a savepoint of {@code job} to the empty store {@code target}. */
   public CompletableFuture<Savepoint> createSavepoint(
-      JobSupervisor job, ObjectStore target, long pinId) {
+      JobSupervisor job, ObjectStore target, HaltRequest.Pin pin) {
     var regionIds = new ArrayList<String>();
     return CompletableFuture.allOf(
             cleanup, period.runInStore(new SavepointTarget(target)::checkEmpty))
@@ -82,7 +82,7 @@ public final class Savepoints {
                     "the store lacks the job record of the last checkpoint, as after the restore of a backup: follow the advice of `weir job status` first");
               }
               job.listRegions().forEach(region -> regionIds.add(region.getRecord().getRegionId()));
-              return job.requestHalt(new HaltRequest.Pin(pinId), CutPolicy.PREFERRED);
+              return job.requestHalt(pin, CutPolicy.PREFERRED);
             },
             period)
         .thenApply(
@@ -96,7 +96,7 @@ public final class Savepoints {
         .whenCompleteAsync(
             (_, _) -> {
               for (String regionId : regionIds) {
-                var _ = period.runInStore(() -> jobStore.deletePin(regionId, pinId));
+                var _ = period.runInStore(() -> jobStore.deletePin(regionId, pin.pinId()));
               }
             },
             period);

@@ -96,6 +96,29 @@ final class ReleasePlacementTest {
   }
 
   @Test
+  void switchesWhenThePreparationExceedsItsTimeout() {
+    addWorkers(Release.CURRENT, 4);
+    cluster.workers.stream().skip(4).forEach(worker -> worker.warmUpMillis = 600_000);
+    cluster.advanceClock(40_000);
+    assertThat(listReleases()).containsExactly(Release.CURRENT, EARLIER);
+    cluster.advanceClock(15_000);
+    assertThat(listReleases()).containsOnly(Release.CURRENT);
+  }
+
+  @Test
+  void finalizesAgainAfterALeaderChangeDuringTheRequest() throws IOException {
+    upgradeWorkers();
+    List.of(0, 1, 2, 3).forEach(index -> cluster.nodes.get("worker-" + index).killNode());
+    cluster.advanceClock(5000);
+    var _ =
+        cluster.startOperation(
+            leader -> leader.finalizeUpgrade(Map.of("coordinator-1", Release.CURRENT)));
+    cluster.changeLeader();
+    assertThat(finalizeUpgrade(Release.CURRENT)).isEqualTo(Release.CURRENT);
+    assertThat(ClusterFormat.findVersion(cluster.store)).hasValue(FormatVersion.getLatest());
+  }
+
+  @Test
   void finalizesOnlyWhenAllNodesAnswerWithOneRelease() throws IOException {
     upgradeWorkers();
     assertThatThrownBy(() -> finalizeUpgrade(Release.CURRENT))
@@ -109,6 +132,14 @@ final class ReleasePlacementTest {
 
     assertThat(finalizeUpgrade(Release.CURRENT)).isEqualTo(Release.CURRENT);
     assertThat(ClusterFormat.findVersion(cluster.store)).hasValue(FormatVersion.getLatest());
+  }
+
+  @Test
+  void refusesToFinalizeOnANewLeader() {
+    upgradeWorkers();
+    cluster.changeLeader();
+    assertThatThrownBy(() -> finalizeUpgrade(Release.CURRENT))
+        .hasMessageContaining("worker-0, worker-1, worker-2, worker-3");
   }
 
   private Release finalizeUpgrade(Release followerRelease) {

@@ -86,6 +86,9 @@ public final class PartitionCursor {
   /** The follower to which the leader of {@link #leaderEpoch} has redirected the fetches. */
   private @Nullable Node preferredReplica;
 
+  /** The consecutive redirections to a broker that the metadata does not list as in sync. */
+  private int refusedRedirectionCount;
+
   private int brokerId = -1;
   private int leaderEpoch = -1;
   private volatile boolean finished;
@@ -114,8 +117,12 @@ public final class PartitionCursor {
     return new FetchTarget(broker, isolated ? Route.ISOLATED : Route.DATA);
   }
 
-  boolean readsFollower() {
-    return preferredReplica != null;
+  /**
+   * Returns true if a failure of the last fetch is due to a follower. One refused redirection is
+   * not, since the follower may have rejoined the in-sync replicas after the last metadata.
+   */
+  boolean dependsOnFollower() {
+    return preferredReplica != null || refusedRedirectionCount > 1;
   }
 
   /** Replicas compact separately, so another one may have batches that the index lacks. */
@@ -136,6 +143,7 @@ public final class PartitionCursor {
     updateLag(data.lastStableOffset());
     unfetchedCount = lag;
     preferredReplica = layout.findInSyncBroker(partition, data.preferredReadReplica()).orElse(null);
+    refusedRedirectionCount = preferredReplica == null ? refusedRedirectionCount + 1 : 0;
     if (preferredReplica == null) {
       throw new IOException(
           "the leader redirects topic=%s partition=%d to brokerId=%d, which is not known to be in sync"
@@ -245,6 +253,7 @@ public final class PartitionCursor {
   private void clearFailure() {
     failure = null;
     failureCount = 0;
+    refusedRedirectionCount = 0;
   }
 
   /** A fetch that has blocked the thread for {@code blockedNanos} waits at least as long. */

@@ -297,7 +297,7 @@ public final class TopicFetcher {
 
   /** The other partitions continue, on their own connections or in later fetches. */
   private void recordFailure(List<PartitionCursor> failed, IOException cause, long blockedNanos) {
-    if (failed.stream().anyMatch(PartitionCursor::readsFollower)) {
+    if (failed.stream().anyMatch(PartitionCursor::dependsOnFollower)) {
       rack.suspendRack();
     }
     failed.forEach(cursor -> cursor.recordFailure(cause, blockedNanos));

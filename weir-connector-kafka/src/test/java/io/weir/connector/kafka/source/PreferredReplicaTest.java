@@ -64,22 +64,31 @@ final class PreferredReplicaTest {
 
   @Test
   void sendsItsZoneAsTheRackUntilTheFollowerFails() throws Exception {
-    leader.handlers.put(
-        ApiKeys.FETCH,
-        request -> {
-          redirects = ((FetchRequest) request).rackId().equals("east");
-          return fetchFromLeader((FetchRequest) request);
-        });
-    var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), leader), TOPIC);
-    var context =
-        new ConnectorContext("job", "id", 1, 1, "source", 1 << 20).withReplicaZone("east");
-    try (var zoned = new TestReader(source, context, 0)) {
+    try (TestReader zoned = openZonedReader(() -> {})) {
       assertThat(zoned.readValues(3)).containsExactly("0", "1", "2");
       assertThat(leader.countRequests(ApiKeys.FETCH)).isEqualTo(1);
 
       follower.close();
       leader.setRecordCount(4);
       assertThat(zoned.readValues(4)).containsExactly("0", "1", "2", "3");
+    }
+  }
+
+  @Test
+  void readsFromTheLeaderWhileTheMetadataLacksTheFollower() throws Exception {
+    leader.setMetadata(0, leader);
+    try (TestReader zoned = openZonedReader(() -> {})) {
+      assertThat(zoned.readValues(3)).containsExactly("0", "1", "2");
+      assertThat(follower.countRequests(ApiKeys.FETCH)).isZero();
+    }
+  }
+
+  @Test
+  void readsFromAFollowerThatHasRejoinedSinceTheLastMetadata() throws Exception {
+    leader.setMetadata(0, leader);
+    try (TestReader zoned = openZonedReader(() -> leader.setMetadata(0, leader, follower))) {
+      assertThat(zoned.readValues(3)).containsExactly("0", "1", "2");
+      assertThat(follower.countRequests(ApiKeys.FETCH)).isPositive();
     }
   }
 
@@ -102,6 +111,21 @@ final class PreferredReplicaTest {
     assertThatThrownBy(() -> reader.readValues(4))
         .isInstanceOf(InvalidPositionException.class)
         .hasMessageContaining("diverges at or before offset=1");
+  }
+
+  /** The leader runs {@code fetchListener} at each fetch, and redirects those with the rack. */
+  private TestReader openZonedReader(Runnable fetchListener) throws Exception {
+    leader.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          fetchListener.run();
+          redirects = ((FetchRequest) request).rackId().equals("east");
+          return fetchFromLeader((FetchRequest) request);
+        });
+    var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), leader), TOPIC);
+    var context =
+        new ConnectorContext("job", "id", 1, 1, "source", 1 << 20).withReplicaZone("east");
+    return new TestReader(source, context, 0);
   }
 
   /** As in Kafka, a redirection skips every check of the offset. */

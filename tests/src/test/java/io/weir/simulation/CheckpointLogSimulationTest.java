@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.leader.ReplicaWarmUp;
+import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -26,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -299,6 +303,36 @@ final class CheckpointLogSimulationTest {
     leader.reachesCheckpointLogs = true;
 
     assertThat(queue.runUntil(490, () -> getRegion().attempt() > 1)).isTrue();
+  }
+
+  @SeededTest(seedCount = 3)
+  void rehearsesARecoveryOnAFollowerUntilOneReadOfTheLogSucceeds(long seed) {
+    startJob(seed);
+    String followerId =
+        cluster.coordinatorServices.keySet().stream()
+            .filter(id -> !id.equals(cluster.raft.getLeaderId()))
+            .findFirst()
+            .orElseThrow();
+    SimulatedNode follower = cluster.nodes.get(followerId);
+    JobStore store = cluster.coordinatorServices.get(followerId).store();
+    // A simulated follower applies no entries.
+    ReplicatedState state = cluster.coordinatorServices.get(cluster.raft.getLeaderId()).state();
+    queue.runUntil(300, () -> false);
+    // The bounded job would end before the first round.
+    cluster.nodes.values().stream()
+        .filter(node -> !cluster.coordinatorServices.containsKey(node.getLocalAddress().id()))
+        .forEach(node -> node.pausedUntilNanos = queue.getNanos() + TimeUnit.SECONDS.toNanos(22));
+    follower.reachesCheckpointLogs = false;
+    new ReplicaWarmUp(follower, state, store).scheduleRound();
+    assertThat(queue.runUntil(6000, () -> cluster.checkpointLogs.errorCount > 0)).isTrue();
+
+    follower.reachesCheckpointLogs = true;
+    queue.runUntil(16_000, () -> false);
+
+    assertThat(cluster.checkpointLogs.readCount).isEqualTo(1);
+    assertThat(getRegion().attempt()).isEqualTo(1);
+    assertThat(cluster.getLastRecord().state()).isEqualTo(RegionRecord.State.RUNNING);
+    finishJob();
   }
 
   @Test

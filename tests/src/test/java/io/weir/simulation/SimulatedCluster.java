@@ -70,6 +70,7 @@ final class SimulatedCluster {
   private final boolean hasZones;
   private final CommitHistory commits;
   private final CreditLedger credits;
+  final Map<String, Coordinator.Services> coordinatorServices = new TreeMap<>();
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   final Map<String, WorkerRuntime> workers = new TreeMap<>();
 
@@ -209,15 +210,15 @@ final class SimulatedCluster {
             new SimulatedLogTransport(node, logBatches, checkpointLogs, () -> edgeLogStallCause));
     if (COORDINATOR_IDS.contains(id)) {
       var state = new ReplicatedState();
-      coordinators.put(
-          id,
-          new Coordinator(
-              new Coordinator.Services(
-                  node,
-                  node,
-                  raft.openReplica(node, state),
-                  state,
-                  new JobStore(nodeStore, logProviders))));
+      var services =
+          new Coordinator.Services(
+              node,
+              node,
+              raft.openReplica(node, state),
+              state,
+              new JobStore(nodeStore, logProviders));
+      coordinatorServices.put(id, services);
+      coordinators.put(id, new Coordinator(services));
       return;
     }
     var session =

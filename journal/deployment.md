@@ -2,7 +2,7 @@
 
 Release 0.1.0 met its delay targets only on one machine. This entry follows the bottleneck on the small shape: 5 worker machines of 8 cores, 6 brokers with 3 replicas, SeaweedFS,
 and 2 million readings/s. Each row is one run on virtual machines whose hosts withheld up to 2 cores from a broker, so small differences mean nothing. Delays are in ms.
-[Performance](../docs/benchmarks/performance.md) has the final runs.
+[The last section](#the-final-runs-at-b9da2249) has the final runs.
 
 ## The floor
 
@@ -123,3 +123,32 @@ Its alert p99 did not improve: 238, 247 and 487 before, and 263, 392 and 397 aft
 ## Jet
 
 One run had an alert p50 of 961 and a p99 of 3,068, with a sawtooth of 2 to 3 s also between closes. Its settings are those of one machine, and its cause was not examined, so tuning might lower it.
+
+## The final runs at b9da2249
+
+One zone with 8 brokers and a round trip of 2 ms, and no checkpoint log. The verified sixteenth of the keys was exact. Bold figures missed the targets of that time.
+
+| run | alert p50 | p99 | its target | p99.9 | window p99 | input acknowledgment p99 | engine's cores | store bytes per reading | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| small shape 1 | 144 | **263** | 257 | 382 | 3,889 | 97 | 7.6 | 18 | 1.4 |
+| small shape 2 | 155 | **397** | 280 | 582 | **4,669** | 120 | 7.8 | 18 | 2.0 |
+| small shape 3 | 197 | **392** | 266 | 513 | **4,583** | 106 | 7.5 | 19 | 1.9 |
+| full shape | 152 | **325** | 259 | 431 | **5,521** | 99 | **23.4** | 25 | 1.5 |
+| floor, small shape | 151 | 360 | | 596 | 3,625 | 150 | 4.6 | | 1.5 |
+| [Jet](../benchmarks/deployment/README.md#jet), small shape | 961 | 3,068 | | 3,725 | 9,265 | 227 | 12.1 | | 2.1 |
+| target | | | | 1,000 | 4,500 | | 18 at the full shape | 40 | |
+
+The full shape with 1.26 TB, for 570 s with two closes. Two workers exhausted their heap, and the alert region ran on two workers.
+
+| event | result | target |
+| --- | --- | --- |
+| `savepoint create --pin` | 10.6 s | 60 s |
+| the leader is killed | fault delay 1,020 ms | 1,500 |
+| an alert worker is killed | **1,754** | 1,500 |
+| its machine is silent | **4,585** | 4,000 |
+| its machine runs a tenth of the time | 1,753 | 4,000 |
+| a machine of window workers is destroyed, 16 s before a close | 469 | |
+| a window worker is killed | 489 | |
+| all workers restart with empty disks | 11,815 | |
+| window delay p50; p99 | **6.7 s; 12.4 s** | p99 4.5 s |
+| most store reads in a second | 1,472 MB; 10,450 requests | the limits of 4,000 and 20,000 |

@@ -6,3 +6,32 @@ no write is ever lost, there is no round trip between zones, and 32 cores carry 
 **Method, fixed before the first run.** The small shape in three zones, each with 3 brokers, 2 workers and a coordinator. The store and the load are in a fourth site, as a regional S3 bucket and the meters are outside the zones.
 Three runs of Weir without a fault, one of the floor and one of Jet, each of 200 s. Two runs with faults: the zone of the alert worker and the leader is cut off 10 s into a storm for 30 s, and another zone loses its power 80 s later.
 `benchmarks/deployment/local --zones 3` rehearsed it at 20,000 readings/s, with exact output.
+
+[Performance](../docs/benchmarks/performance.md#a-zone-fails) has all runs. Every output of Weir was exact. The method changed in two ways: the floor and Jet ran twice, since a starved writer fell seconds behind in their first runs, and a third run with faults followed the fixes.
+
+## The machines
+
+The hosts withheld up to 4.8 of a machine's 8 cores, more than it used, and the worst machine changed within minutes. After the first two runs, 9 new machines and the 15 old ones ran a test of short sleeps for 12 s, and the 15 best stayed.
+That lowered Weir's alert p99 from 1,382 to 460 ms, and 20 minutes later it was 855. A broker and a writer were replaced later, and the third run with faults had other workers and two other brokers.
+So these runs find causes of seconds, and cannot decide a target of 250 ms. The clocks drifted apart by up to 50 ms in 20 minutes, and were set again before most runs.
+
+## What the faults showed
+
+| run | finding | change | next run |
+| --- | --- | --- | --- |
+| 1 | When the zone returned, its former alert worker initialized its Kafka producers again, and only then read that a later attempt owned the shards. It aborted its successor's transactions for 5 s: alerts took 7.5 s, and the input 0.9. | A writer reads the committed progress before it fences. | No fence in either later run. |
+| 2 | While a partition of the feeder events waited for Kafka's failover, all readings moved into the join's state after 750 ms. Checkpoints of 100 to 330 MB took 3 s and more, which doubled the stall. | [They stay in Kafka](join-wait.md) for up to 30 s. | The zone's return cost 0.6 s above the input, instead of 7.2. |
+| 2 | The checkpoint log's leader was in the lost zone. After Kafka's failover, the recovery waited 0.5 s and then took 2.6 s to find its base. | [A retry after 20 ms, and a shorter log](checkpoint-log.md). | The standby ran 4.0 s after the cut, instead of 6.7. |
+
+On one machine, none of these had appeared: a stopped process never returns with a failed call to repeat, and a quarter of the rate makes the waiting readings small.
+
+For the first finding, the alternative was to let a writer reopen only after a fresh word from the leader. That needs no read, but committed output would then wait for a majority that it does not need.
+The read costs about four round trips for each opening; it was not timed.
+
+## What stands in the way
+
+In the third run, the standby ran 4.0 s after the cut, and the largest delay was still 10.6 s, 5.0 above the input's.
+**The region has little capacity to catch up in a storm.** That has 600,000 alerts per second. Afterwards each of the four shards published 4 to 5 MB in 0.7 to 1.2 s, and a checkpoint of 12 to 20 MB took as long, so the delay fell by only about half a second per second.
+Even before the cut, the storm's alerts took up to 1.7 s. Not tried: more shards for the alerts, or a second worker for the region.
+
+The return of a zone delays the input itself by 3 to 10 s, probably while Kafka moves its leaders back. That was not examined.

@@ -15,6 +15,7 @@ import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,10 +39,11 @@ final class InputAlignmentTest {
   private final Partition unrelated = new Partition(10);
 
   private boolean windowed = true;
+  private long logMillisPerRecord = 1000;
 
   @TempDir private Path directory;
 
-  /** A backlog with one record for each second of log time. */
+  /** A backlog whose records are {@code logMillisPerRecord} apart. */
   private static final class Partition {
     int recordsPerPoll;
     long endOffset = RECORD_COUNT;
@@ -134,6 +136,25 @@ final class InputAlignmentTest {
 
     assertThat(fast.offset - startOffset)
         .isGreaterThan(fast.recordsPerPoll * durationMillis / POLL_INTERVAL_MILLIS * 9L / 10);
+  }
+
+  /** The log time advances by 8 hours in a second, so any fixed lead would be too short. */
+  @Test
+  void pausesNoEquallyFastBacklogBeforeTheRatesAreMeasured() {
+    logMillisPerRecord = 60_000;
+    // A replay of old records has its longest checkpoint interval from the start.
+    long ageMillis = 2 * RECORD_COUNT * logMillisPerRecord;
+    queue.scheduleAfterMillis(ageMillis, () -> {});
+    queue.runUntil(ageMillis, () -> false);
+    slow.recordsPerPoll = fast.recordsPerPoll;
+    startJob(false);
+    int durationMillis = 5000;
+
+    queue.runUntil(durationMillis, () -> false);
+
+    long expectedOffset = fast.recordsPerPoll * durationMillis / POLL_INTERVAL_MILLIS;
+    assertThat(List.of(slow.offset, fast.offset, versions.offset))
+        .allSatisfy(offset -> assertThat(offset).isGreaterThan(expectedOffset * 95 / 100));
   }
 
   private void startJob(boolean broadcast) {
@@ -229,7 +250,7 @@ final class InputAlignmentTest {
         for (boolean accepting = true; accepting && partition.offset < endOffset; ) {
           record.offset = partition.offset++;
           record.nextOffset = partition.offset;
-          record.timestamp = 1000 * record.offset;
+          record.timestamp = logMillisPerRecord * record.offset;
           accepting = output.emitRecord(record, (_, _, _) -> record.offset);
         }
       }

@@ -17,9 +17,6 @@ import java.util.concurrent.TimeUnit;
 final class BacklogAlignment {
   private static final long MIN_LEAD_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
-  /** The lead until a task has measured its rate. A short one would pause equally fast tasks. */
-  private static final long INITIAL_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(10);
-
   /** A limit holds until two checkpoint intervals after its snapshot. */
   private static final int LEAD_INTERVAL_COUNT = 4;
 
@@ -46,6 +43,12 @@ final class BacklogAlignment {
   private long limitNanos;
   private boolean paused;
   private boolean pausedSinceReport;
+
+  /**
+   * True once the task has read its backlog for a whole interval. It sets no limit before, since a
+   * lead below its rate would pause equally fast tasks, which could then not measure their own.
+   */
+  private boolean hasMeasuredRate;
 
   BacklogAlignment(SourceAlignment rule, Scheduler scheduler, Runnable wakeUp) {
     this.rule = rule;
@@ -76,7 +79,9 @@ final class BacklogAlignment {
     if (backlogTime == Times.END && recordCount > 0) {
       caughtUpNanos = nowNanos;
     }
-    long minLeadMillis = previousBacklogTime == Times.END ? INITIAL_LEAD_MILLIS : MIN_LEAD_MILLIS;
+    if (!pausedSinceReport) {
+      hasMeasuredRate = previousBacklogTime != Times.END && backlogTime != Times.END;
+    }
     // A rate that a pause has lowered would let two equally fast tasks pause each other in turn.
     long progressMillis =
         backlogProgress.recordProgress(
@@ -94,15 +99,14 @@ final class BacklogAlignment {
         backlogTime != Times.END
             && nowNanos - caughtUpNanos >= MIN_BACKLOG_NANOS
             && nowNanos - progressNanos <= PROGRESS_TIMEOUT_NANOS;
-    reportedLimit = hasBacklog ? addLead(backlogTime, minLeadMillis, progressMillis) : Times.END;
+    reportedLimit =
+        hasBacklog && hasMeasuredRate ? addLead(backlogTime, progressMillis) : Times.END;
     if (rule.awaitedIds().isEmpty()) {
       // A source that awaits none feeds no operator in which another source could await it.
       return BacklogLimits.NONE;
     }
     long fastestTime =
-        maxTime == Times.UNKNOWN
-            ? Times.UNKNOWN
-            : addLead(maxTime, MIN_LEAD_MILLIS, maxTimeProgressMillis);
+        maxTime == Times.UNKNOWN ? Times.UNKNOWN : addLead(maxTime, maxTimeProgressMillis);
     return new BacklogLimits(Map.of(rule.sourceId(), new Limit(reportedLimit, fastestTime)));
   }
 
@@ -135,8 +139,8 @@ final class BacklogAlignment {
     return paused;
   }
 
-  private static long addLead(long time, long minLeadMillis, long progressMillis) {
+  private static long addLead(long time, long progressMillis) {
     return Times.addMillis(
-        time, Math.max(minLeadMillis, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis)));
+        time, Math.max(MIN_LEAD_MILLIS, (long) ((double) LEAD_INTERVAL_COUNT * progressMillis)));
   }
 }

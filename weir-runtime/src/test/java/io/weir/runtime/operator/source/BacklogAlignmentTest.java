@@ -34,10 +34,27 @@ final class BacklogAlignmentTest {
   }
 
   @Test
-  void allowsLongLeadUntilItHasMeasuredItsRate() {
-    assertThat(reportSlowestTime(1_000, 1)).isEqualTo(601_000);
+  void setsNoLimitUntilItHasMeasuredItsRate() {
+    assertThat(reportSlowestTime(1_000, 1)).isEqualTo(Times.END);
     assertThat(reportSlowestTime(2_000, 2)).isEqualTo(32_000);
     assertThat(reportSlowestTime(72_000, 3)).isEqualTo(352_000);
+  }
+
+  @Test
+  void measuresNoRateWhileItPauses() {
+    alignment.applyLimits(LIMITS);
+    assertThat(reportSlowestTime(900_000, 1)).isEqualTo(Times.END);
+    alignment.applyLimits(BacklogLimits.NONE);
+    assertThat(reportSlowestTime(900_000, 1)).isEqualTo(Times.END);
+    assertThat(reportSlowestTime(1_000_000, 2)).isEqualTo(1_400_000);
+  }
+
+  @Test
+  void keepsItsLimitWhileItPauses() {
+    var _ = reportSlowestTime(0, 1);
+    assertThat(reportSlowestTime(100_000, 2)).isEqualTo(500_000);
+    alignment.applyLimits(LIMITS);
+    assertThat(reportSlowestTime(101_000, 3)).isEqualTo(501_000);
   }
 
   @Test

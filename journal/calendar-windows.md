@@ -37,4 +37,4 @@ Discarding an early function's writes was rejected: a function that appends to i
 ## Speed
 
 [The manual](../docs/guide/metering.md#figures) has the figures. The edge's pacing first assumed a close every 15 minutes. With the exact ends, `days` went from 5.99 (4.34-6.45) to 4.92 (4.90-6.66) million events per CPU-second on a busy machine: no measurable gain, and it stays because it shares `WindowBounds`.
-The open gap is a wait of about 4 s in half of the small replays whose event time advances by a day each second, with fixed and with calendar windows. The CPU is mostly idle in it. The alignment of sources, whose minimum lead is 30 s of event time, is the first suspect, and has not been examined.
+Half of the small replays whose event time advances by a day each second waited for about 4 s, with fixed and with calendar windows. The cause was [the first limit of the sources' alignment](input-alignment.md#the-first-limit).

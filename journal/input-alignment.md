@@ -28,8 +28,33 @@ snapshot. The limits merge up the checkpoint tree and return with the next trigg
 | compare the lowest time of all partitions | chosen |
 | derive the lead from the latest interval alone | When that fell from 700 to 25 ms for a moment, two equally fast tasks paused each other again, and read 350 instead of 500 records/s in the simulator. The largest advance now holds for 3 s. |
 
-No limit exists before the first checkpoint, and the task that sets it is exempt. So a source can still lead by what it reads in about two intervals, whatever the backlog's length.
+No limit exists until a task has measured its rate, and the task that sets it is exempt. So a source can still lead by what it reads in about three intervals, whatever the backlog's length.
 Partitions within one task are aligned only by their reader: Kafka's by batch timestamps, and files not at all.
+
+## The first limit
+
+A replay in which log time advances by a day each second took 5 s instead of 0.8 s in some runs. A log of each task's limits showed why.
+A task without a rate led by a fixed 10 minutes. If one task had read a record at the first snapshot, that limit paused the other seven at their first report, so they measured a rate of 0, and led by 30 s.
+From then on only the slowest task read, and each change of that task took two checkpoints of up to 700 ms. The 2 s interval of long replays had no part in it.
+
+| option | verdict |
+| --- | --- |
+| a longer fixed lead | not built: a log with fewer records per day exceeds any |
+| measure from a task's first record | not built: the first snapshot can follow it by a millisecond, and then pauses all tasks for an interval |
+| extrapolate the rate over pauses and short intervals | not built: one fetched batch would count as the rate of a whole interval |
+| set no limit until the task has read its backlog for a whole interval without a pause | Chosen. A faster source can lead by one more interval at the start of a backlog. |
+
+The query `days` of `benchmarks/workloads/nexmark/compare` ran on 4 cores of a machine with a load average of 34 to 50, in three clusters for each rule and size, which alternated. Each run's output was verified. Cells are seconds: the median and the range.
+
+| events | runs | fixed first lead | no limit before a rate |
+| --- | --- | --- | --- |
+| 12 million | 18 warm | 1.98 (0.60-5.53), 8 of them over 3 s | 1.18 (0.76-2.14) |
+| | 3 cold | 6.06 (5.63-6.22) | 6.45 (5.74-6.49) |
+| 48 million | 6 warm | 5.18 (3.05-7.58) | 3.34 (2.48-4.40) |
+| | 3 cold | 6.11 (5.47-8.51) | 8.50 (7.64-10.41) |
+
+The cold runs gained nothing, and the larger ones were slower in two of three pairs. That has not been examined on a quiet machine.
+In a backlog of recent records, the interval doubles from 100 to 700 ms, and the next two intervals then exceed a lead of four. In the simulator, equally fast tasks lose about 0.7 s once. A lead of six intervals would avoid that, and let each faster source store half as much again.
 
 ## Measurements
 

@@ -7,6 +7,7 @@ import io.weir.api.EventTime;
 import io.weir.api.Windows;
 import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSink;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.simulation.ScriptedLog.Item;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,7 +60,7 @@ final class EarlyResultSimulationTest {
     }
     Map<String, Long> expected = Map.copyOf(expectedCounts);
     scenario.advanceClock(10_000);
-    advanceLogTime();
+    advanceLogTime(0);
 
     scenario.waitUntil(() -> readCounts().equals(expected));
   }
@@ -71,10 +73,40 @@ final class EarlyResultSimulationTest {
     for (int round = 0; round < 4; round++) {
       appendItems(50);
       scenario.advanceClock(2000);
-      advanceLogTime();
+      advanceLogTime(0);
       scenario.advanceClock(4000);
 
       assertThat(readCounts()).isEqualTo(expectedCounts);
+    }
+  }
+
+  /** The jump closes all windows, so those that open again count only the later records. */
+  @SeededTest(seedCount = 4)
+  void publishesEarlyResultsOfWindowsThatATimeResetOpens(long seed) {
+    startJob(seed);
+    scenario.advanceClock(3000);
+    appendItems(300);
+    scenario.advanceClock(2000);
+    advanceLogTime(0);
+    scenario.waitUntil(() -> readCounts().equals(expectedCounts));
+    var expected = new HashMap<>(expectedCounts);
+    expectedCounts.clear();
+    advanceLogTime(Duration.ofDays(1).toMillis());
+    scenario.advanceClock(3000);
+
+    var repair =
+        new Repair(0, Repair.Action.RESET_TIME, "readings", null, null, scenario.queue.getMillis());
+    CompletableFuture<?> reset = scenario.callLeader(leader -> leader.repairJob("job", repair));
+    scenario.waitUntil(reset::isDone);
+    reset.join();
+    for (int round = 0; round < 2; round++) {
+      appendItems(600);
+      scenario.advanceClock(2000);
+      advanceLogTime(0);
+      scenario.advanceClock(4000);
+
+      expected.putAll(expectedCounts);
+      assertThat(readCounts()).isEqualTo(expected);
     }
   }
 
@@ -128,8 +160,9 @@ final class EarlyResultSimulationTest {
     }
   }
 
-  private void advanceLogTime() {
-    scenario.readings.clockOffsetMillis = 1 + scenario.queue.getMillis() % 2;
+  /** {@code jumpMillis} must be even. */
+  private void advanceLogTime(long jumpMillis) {
+    scenario.readings.clockOffsetMillis = jumpMillis + 1 + scenario.queue.getMillis() % 2;
     scenario.readings.appendItem(0);
     scenario.readings.appendItem(1);
   }

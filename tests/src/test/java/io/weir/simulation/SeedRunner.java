@@ -31,6 +31,8 @@ final class SeedRunner {
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
           case "versions" -> List.of(RandomJob::createWithDerivedVersions);
           case "wall-clock" -> List.of(WallClockJob::new);
+          case "early" -> List.of(EarlyResultJob::new);
+          case "expiring-maps" -> List.of(ExpiringMapJob::new);
           case "async" -> List.of(RandomJob::createWithAsyncMaps);
           case "order" -> List.of(RandomJob::createWithOrderMarks);
           case "regions" -> List.of(RegionJob::new, RegionJob::createWithDelayedCounts);

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
@@ -211,6 +212,17 @@ final class AsyncMapSimulationTest {
   /** Adds stamps and a stateful consumer, rescales, and moves the calls between regions. */
   @SeededTest(seedCount = 24)
   void staysExactThroughUpdatesWhileCallsArePending(long seed) {
+    checkRandomUpdates(seed, false);
+  }
+
+  /** Removing the stateful consumer drops the records that wait for their order before it. */
+  @SeededTest(seedCount = 8)
+  void keepsTheOrderWhenUpdatesChangeTheKeyAndRemoveStamps(long seed) {
+    checkRandomUpdates(seed, true);
+  }
+
+  private void checkRandomUpdates(long seed, boolean changesKeyAndStamps) {
+    boolean dropsRecords = false;
     neighbor = Neighbor.values()[(int) (seed % Neighbor.values().length)];
     startJob(seed, Map.of());
     Random random = scenario.queue.random;
@@ -234,8 +246,13 @@ final class AsyncMapSimulationTest {
           REGION_PARAMETER, List.of("", "plain", "scored,first,second").get(random.nextInt(3)));
       next.put(ALLOW_UNEQUAL_OFFSETS, "true");
       if (random.nextInt(3) == 0) {
-        next.put("counted", "true");
-        next.put(ALLOW_DROPPED_STATE, "second");
+        boolean removesCount = changesKeyAndStamps && "true".equals(next.get("counted"));
+        dropsRecords |= removesCount;
+        next.put("counted", Boolean.toString(!removesCount));
+        next.put(ALLOW_DROPPED_STATE, removesCount ? "second,count" : "second");
+      }
+      if (changesKeyAndStamps) {
+        next.put("salt", Integer.toString(random.nextInt(3)));
       }
       CompletableFuture<?> update =
           scenario.cluster.callLeader(
@@ -262,7 +279,9 @@ final class AsyncMapSimulationTest {
     scenario.releaseAllReadings();
 
     for (String sinkId : List.of("plain", "scored", "first", "second")) {
-      assertThatCode(() -> scenario.checkReadings(sinkId))
+      Consumer<String> check =
+          dropsRecords && sinkId.equals("second") ? scenario::checkOrder : scenario::checkReadings;
+      assertThatCode(() -> check.accept(sinkId))
           .as(() -> scenario.readRows(sinkId) + "\n" + String.join("\n", history))
           .doesNotThrowAnyException();
     }
@@ -286,9 +305,10 @@ final class AsyncMapSimulationTest {
                   .reduce("latest", (_, next) -> next);
           case NONE, JOIN_BEHIND -> graph.getReadings();
         };
+    int salt = graph.parameters.getInt("salt", 0, 0);
     DataStream<Item> results =
         input
-            .keyBy(Integer.class, Item::id)
+            .keyBy(Integer.class, item -> item.id() + salt)
             .mapAsync(
                 id,
                 Item.class,

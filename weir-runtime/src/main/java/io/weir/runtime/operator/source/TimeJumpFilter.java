@@ -1,18 +1,14 @@
 package io.weir.runtime.operator.source;
 
 import io.weir.runtime.record.Times;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Advances the log time of one partition. A time beyond the jump limit starts a <em>run</em>, which
- * the following records confirm or refute. The decisions depend only on the sequence of entries and
- * of idle times.
+ * Advances the log time of one partition. A time beyond the jump limit starts a {@link JumpRun},
+ * which the following records confirm or refute. The decisions depend only on the sequence of
+ * entries and of idle times.
  */
 final class TimeJumpFilter {
   /** The time of a record that has none, such as a malformed one. */
@@ -24,11 +20,6 @@ final class TimeJumpFilter {
   static final long MIN_CONFIRMATION_SPAN_MILLIS = 5_000;
 
   static final int MAX_RUN_LENGTH = 1_000;
-
-  private static final long MAX_HELD_BYTES = 256 * 1024;
-
-  /** A smaller record leaves the heap only in a batch, by the {@link HeldRecordBudget}. */
-  private static final long MIN_SPILLED_BYTES = 1024;
 
   /** The reporting interval that a partition may have until its history is complete. */
   private static final long INITIAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(15);
@@ -47,33 +38,10 @@ final class TimeJumpFilter {
 
   private final SourcePartition partition;
   private final JumpSettings settings;
-  private List<Entry> run = new ArrayList<>();
+  private JumpRun run;
   private StepHistory history = StepHistory.EMPTY;
   private Cadence cadence = Cadence.NONE;
   private Refutations refutations = Refutations.NONE;
-
-  /** The indexes of the run's jumps. */
-  private BitSet jumpIndexes = new BitSet();
-
-  private int jumpCount;
-  private long minJumpTime = Times.END;
-  private long maxJumpTime = Times.UNKNOWN;
-  private long heldBytes;
-
-  /** True if the run has a record that is no jump, and is consistent with its first jump. */
-  private boolean supported;
-
-  /** True if the run has a deletion without a time, whose log time only the decision gives. */
-  private boolean holdsDeletion;
-
-  /** The entries without a time since that deletion. {@link #MAX_RUN_LENGTH} excludes them. */
-  private int untimedCount;
-
-  /** Those of them that were added since the last {@link #replaceRecordsWithStubs}. */
-  private int uncompactedCount;
-
-  /** The records of the run that contradict it, and that its jumps outnumber. */
-  private int delayedCount;
 
   /**
    * The log time before a confirmation, until its replay reaches the confirmed entry. Otherwise
@@ -84,6 +52,7 @@ final class TimeJumpFilter {
   TimeJumpFilter(SourcePartition partition, JumpSettings settings) {
     this.partition = partition;
     this.settings = settings;
+    this.run = new JumpRun(settings);
   }
 
   boolean isJump(long time) {
@@ -120,88 +89,38 @@ final class TimeJumpFilter {
   }
 
   List<Entry> getRun() {
-    return run;
+    return run.getEntries();
   }
 
   /** Returns true if the next record, at {@code time}, must be added with its contents. */
   boolean mustHoldRecord(long time) {
-    return heldBytes > 0
+    return run.holdsRecords()
         || (settings.rules().holdsJumpRecords() && (!run.isEmpty() || isJump(time)));
   }
 
-  /** Returns true if {@code record} must leave the heap while it is held. */
   boolean mustSpillRecord(HeldRecord record) {
-    return record.getSizeBytes() >= MIN_SPILLED_BYTES
-        && heldBytes + record.getSizeBytes() > MAX_HELD_BYTES;
+    return run.mustSpillRecord(record);
   }
 
-  /** Returns true if the run must be spilled, so that it needs fewer entries. */
   boolean mustCompactRun() {
-    return uncompactedCount >= MAX_RUN_LENGTH;
+    return run.mustCompactRun();
   }
 
   /** Returns true if the next record waits behind a deletion, and is late after any decision. */
   boolean isLateBehindDeletion(long time) {
-    return holdsDeletion && isFarBehind(time, partition.logTime);
+    return run.holdsDeletion() && isFarBehind(time, partition.logTime);
   }
 
   List<HeldRecord> listHeapRecords() {
-    return run.stream()
-        .map(Entry::record)
-        .filter(Objects::nonNull)
-        .filter(record -> !record.isStub())
-        .toList();
+    return run.listHeapRecords();
   }
 
   void replaceRecordsWithStubs() {
-    for (int index = 0; index < run.size(); index++) {
-      HeldRecord record = run.get(index).record();
-      if (record != null && !record.isStub()) {
-        HeldRecord stub = record.toStub();
-        heldBytes += stub.getSizeBytes() - record.getSizeBytes();
-        run.set(index, new Entry(run.get(index).time(), stub));
-      }
-    }
-    compactRun();
+    run.replaceRecordsWithStubs();
   }
 
-  /**
-   * Keeps only the first and the last of consecutive stubs that get the same log time. The last one
-   * also represents the spilled records between them.
-   */
-  private void compactRun() {
-    var removedIndexes = new BitSet();
-    boolean followsDeletion = false;
-    for (int index = 1; index < run.size() - 1; index++) {
-      Entry entry = run.get(index);
-      followsDeletion |= isUntimedDeletion(run.get(index - 1));
-      if (followsDeletion
-          && sharesLogTime(run.get(index - 1), entry)
-          && sharesLogTime(entry, run.get(index + 1))) {
-        removedIndexes.set(index);
-        heldBytes -= Objects.requireNonNull(entry.record()).getSizeBytes();
-        untimedCount--;
-      }
-    }
-    removeEntries(removedIndexes::get);
-    uncompactedCount = 0;
-  }
-
-  private boolean sharesLogTime(Entry first, Entry second) {
-    return first.time() == NO_TIME
-        && second.time() == NO_TIME
-        && needsLogTimeOrder(first) == needsLogTimeOrder(second);
-  }
-
-  /** Returns the offset of the first held record, or {@code Long.MAX_VALUE}. */
   long findFirstHeldOffset() {
-    for (int index = 0; heldBytes > 0 && index < run.size(); index++) {
-      HeldRecord record = run.get(index).record();
-      if (record != null) {
-        return record.offset();
-      }
-    }
-    return Long.MAX_VALUE;
+    return run.findFirstHeldOffset();
   }
 
   /** Adds a record that is emitted at once, and returns its log time. */
@@ -210,8 +129,8 @@ final class TimeJumpFilter {
     long clamped = partition.clampTime(time);
     // A jump that this record contradicts may still be refuted, and so cannot make it late.
     long confirmedLogTime =
-        maxJumpTime <= Times.addMillis(clamped, findMaxStep()) && !contradictsRun(clamped)
-            ? Math.max(clamped, maxJumpTime)
+        run.getMaxJumpTime() <= Times.addMillis(clamped, findMaxStep()) && !contradictsRun(clamped)
+            ? Math.max(clamped, run.getMaxJumpTime())
             : clamped;
     addEntry(new Entry(time, null));
     if (heartbeat) {
@@ -220,8 +139,8 @@ final class TimeJumpFilter {
     if (jump) {
       return Math.max(partition.logTime, confirmedLogTime);
     }
-    return time == NO_TIME && !run.isEmpty() && isPlausible(maxJumpTime)
-        ? maxJumpTime
+    return time == NO_TIME && !run.isEmpty() && isPlausible(run.getMaxJumpTime())
+        ? run.getMaxJumpTime()
         : partition.logTime;
   }
 
@@ -264,29 +183,27 @@ final class TimeJumpFilter {
     long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
     if (refutesFirstTime(time)) {
       refuteRun(time, time);
-    } else if (delayedCount > 0 && time > partition.logTime && contradictsRun(time)) {
+    } else if (run.getDelayedCount() > 0 && time > partition.logTime && contradictsRun(time)) {
       refuteRun(partition.logTime, time);
     }
     if (isJump(time) || (staysJump && settings.confirmsJumps())) {
-      jumpIndexes.set(run.size());
-      jumpCount++;
-      minJumpTime = Math.min(minJumpTime, time);
-      maxJumpTime = Math.max(maxJumpTime, time);
-      extendRun(entry);
+      run.addJump(entry, time);
+      decideExtendedRun();
     } else if (run.isEmpty()) {
       acceptEntry(entry, time);
     } else if (isFarBehind(time, partition.logTime)) {
       // Such a time proves nothing: it can come from a stopped clock.
       if (entry.record() != null) {
-        extendRun(entry);
+        run.addEntry(entry);
+        decideExtendedRun();
       }
     } else if (settings.rules().holdsJumpRecords() && !contradictsRun(time)) {
       // A refutation would change the log times of the held records, and save no record.
-      supported = true;
-      extendRun(entry);
+      run.addSupportingEntry(entry);
+      decideExtendedRun();
     } else if (isOutnumbered(time)) {
-      delayedCount++;
-      extendRun(entry);
+      run.addDelayedEntry(entry);
+      decideExtendedRun();
     } else if (recordRefutation(time)) {
       confirmRun();
       addEntry(entry);
@@ -346,21 +263,21 @@ final class TimeJumpFilter {
 
   /** Returns the time of the lowest undecided jump, or {@link Times#END}. */
   long getMinJumpTime() {
-    return minJumpTime;
+    return run.getMinJumpTime();
   }
 
   /** Confirms the jumps up to {@code time} that the partition's reporting interval explains. */
   void confirmPlausibleJumps(long time) {
     while (!run.isEmpty()
         && partition.logTime != Times.UNKNOWN
-        && minJumpTime <= time
-        && isPlausible(minJumpTime)) {
+        && run.getMinJumpTime() <= time
+        && isPlausible(run.getMinJumpTime())) {
       confirmRun();
     }
   }
 
   private void confirmRunThrough(long time) {
-    while (!run.isEmpty() && minJumpTime <= time) {
+    while (!run.isEmpty() && run.getMinJumpTime() <= time) {
       confirmRun();
     }
   }
@@ -376,9 +293,10 @@ final class TimeJumpFilter {
 
   /** Returns true if the run has two jumps, of which the lower is a first time or a short one. */
   private boolean hasShortJumpWithSuccessor() {
-    return jumpCount > 1
+    return run.getJumpCount() > 1
         && (partition.logTime == Times.UNKNOWN
-            || minJumpTime <= Times.addMillis(partition.logTime, settings.getMaxJumpMillis()));
+            || run.getMinJumpTime()
+                <= Times.addMillis(partition.logTime, settings.getMaxJumpMillis()));
   }
 
   private void acceptEntry(Entry entry, long time) {
@@ -405,7 +323,7 @@ final class TimeJumpFilter {
   }
 
   private boolean contradictsRun(long time) {
-    return time < Times.subtractMillis(maxJumpTime, settings.disorderMillis());
+    return time < Times.subtractMillis(run.getMaxJumpTime(), settings.disorderMillis());
   }
 
   /**
@@ -415,8 +333,8 @@ final class TimeJumpFilter {
   private boolean isOutnumbered(long time) {
     return settings.rules().keepsLogTimeOrder()
         && time <= partition.logTime
-        && delayedCount + 1 < jumpCount
-        && maxJumpTime <= findMaxOwnTime(partition.logTime);
+        && run.getDelayedCount() + 1 < run.getJumpCount()
+        && run.getMaxJumpTime() <= findMaxOwnTime(partition.logTime);
   }
 
   /** Counts the run against a record at {@code time}. Returns true if its clock has stopped. */
@@ -424,7 +342,7 @@ final class TimeJumpFilter {
     if (time > partition.logTime) {
       return false;
     }
-    refutations = refutations.addRun(minJumpTime, jumpCount);
+    refutations = refutations.addRun(run.getMinJumpTime(), run.getJumpCount());
     return refutations.showsStoppedClock(
         partition.logTime, Math.max(findMaxLead(), settings.getMaxJumpMillis()));
   }
@@ -449,23 +367,18 @@ final class TimeJumpFilter {
     return time <= Times.subtractMillis(watermark, settings.getMaxJumpMillis());
   }
 
-  private void extendRun(Entry entry) {
-    run.add(entry);
-    heldBytes += entry.record() == null ? 0 : entry.record().getSizeBytes();
-    holdsDeletion |= isUntimedDeletion(entry);
-    if (holdsDeletion && entry.time() == NO_TIME) {
-      untimedCount++;
-      uncompactedCount++;
-    }
-    boolean full = run.size() - untimedCount >= MAX_RUN_LENGTH;
+  /** Confirms or releases the run if its last entry has made that due. */
+  private void decideExtendedRun() {
+    boolean full = run.isFull();
     // A young partition has no history that would question a short jump.
     boolean young = partition.logTime == Times.UNKNOWN || !history.isComplete();
-    if ((jumpCount >= MIN_CONFIRMATION_COUNT
-            && (full || maxJumpTime - minJumpTime >= MIN_CONFIRMATION_SPAN_MILLIS))
+    if ((run.getJumpCount() >= MIN_CONFIRMATION_COUNT
+            && (full
+                || run.getMaxJumpTime() - run.getMinJumpTime() >= MIN_CONFIRMATION_SPAN_MILLIS))
         || (young && hasShortJumpWithSuccessor())
-        || (full && (supported || partition.logTime == Times.UNKNOWN))) {
+        || (full && (run.isSupported() || partition.logTime == Times.UNKNOWN))) {
       confirmRun();
-    } else if (full && !holdsDeletion) {
+    } else if (full && !run.holdsDeletion()) {
       releaseRun();
     }
   }
@@ -473,41 +386,24 @@ final class TimeJumpFilter {
   /** Emits the held records as a refutation does. Their number is no evidence, so the run stays. */
   private void releaseRun() {
     emitRun(partition.logTime, Times.END);
-    removeEntries(index -> isFarBehind(run.get(index).time(), partition.logTime));
-    run.replaceAll(entry -> new Entry(entry.time(), null));
-    heldBytes = 0;
-  }
-
-  private void removeEntries(IntPredicate isRemovedIndex) {
-    var entries = new ArrayList<Entry>();
-    var indexes = new BitSet();
-    for (int index = 0; index < run.size(); index++) {
-      if (!isRemovedIndex.test(index)) {
-        indexes.set(entries.size(), jumpIndexes.get(index));
-        entries.add(run.get(index));
-      }
-    }
-    run = entries;
-    jumpIndexes = indexes;
+    run.discardRecords(time -> isFarBehind(time, partition.logTime));
   }
 
   /** Confirms the run's lowest time. The entries that are far ahead of it form the next run. */
   private void confirmRun() {
     replayStartTime = partition.logTime == Times.UNKNOWN ? Times.END : partition.logTime;
-    advanceLogTime(minJumpTime);
-    replayEntries(takeRun(), false);
+    advanceLogTime(run.getMinJumpTime());
+    replayEntries(takeRun().getEntries(), false);
     replayStartTime = Times.END;
   }
 
   /** Ends the run without advancing the log time to any of its jumps. */
   private void refuteRun(long logTime, long refutingTime) {
     emitRun(logTime, refutingTime);
-    BitSet jumps = jumpIndexes;
-    List<Entry> entries = takeRun();
-    for (int index = jumps.nextClearBit(0);
-        index < entries.size();
-        index = jumps.nextClearBit(index + 1)) {
-      if (entries.get(index).time() != NO_TIME) {
+    JumpRun refuted = takeRun();
+    List<Entry> entries = refuted.getEntries();
+    for (int index = 0; index < entries.size(); index++) {
+      if (!refuted.isJumpIndex(index) && entries.get(index).time() != NO_TIME) {
         advanceLogTime(entries.get(index).time());
       }
     }
@@ -516,7 +412,7 @@ final class TimeJumpFilter {
   /** Returns the highest time of a jump that a pause or the reporting interval explains. */
   private long findMaxOwnTime(long logTime) {
     long maxPauseMillis =
-        jumpCount < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
+        run.getJumpCount() < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
     return Times.addMillis(logTime, Math.max(maxPauseMillis, findMaxLead()));
   }
 
@@ -534,12 +430,12 @@ final class TimeJumpFilter {
         Math.min(maxOwnTime, Times.addMillis(refutingTime, settings.disorderMillis()));
     long validTime = Math.min(startTime, replayStartTime);
     long logTime = startTime;
-    for (int index = 0; index < run.size(); index++) {
-      Entry entry = run.get(index);
+    for (int index = 0; index < run.getEntries().size(); index++) {
+      Entry entry = run.getEntries().get(index);
       long time = partition.clampTime(entry.time());
       if (entry.time() == NO_TIME) {
-        emitEntry(entry, needsLogTimeOrder(entry) ? logTime : validTime);
-      } else if (jumpIndexes.get(index)) {
+        emitEntry(entry, run.needsLogTimeOrder(entry) ? logTime : validTime);
+      } else if (run.isJumpIndex(index)) {
         validTime = time <= maxValidTime ? Math.max(validTime, time) : validTime;
         emitEntry(entry, time <= maxOwnTime ? Math.max(logTime, time) : logTime);
       } else {
@@ -550,31 +446,10 @@ final class TimeJumpFilter {
     }
   }
 
-  /** A deletion reaches only joins, so its log time can be below those of earlier records. */
-  private boolean needsLogTimeOrder(Entry entry) {
-    return settings.rules().keepsLogTimeOrder() && !isUntimedDeletion(entry);
-  }
-
-  private boolean isUntimedDeletion(Entry entry) {
-    HeldRecord record = entry.record();
-    boolean tombstone = record != null && record.valueLength() < 0;
-    return tombstone && entry.time() == NO_TIME && settings.rules().deletesKeys();
-  }
-
-  private List<Entry> takeRun() {
-    jumpIndexes = new BitSet();
-    List<Entry> entries = run;
-    run = new ArrayList<>();
-    jumpCount = 0;
-    minJumpTime = Times.END;
-    maxJumpTime = Times.UNKNOWN;
-    heldBytes = 0;
-    supported = false;
-    holdsDeletion = false;
-    untimedCount = 0;
-    uncompactedCount = 0;
-    delayedCount = 0;
-    return entries;
+  private JumpRun takeRun() {
+    JumpRun taken = run;
+    run = new JumpRun(settings);
+    return taken;
   }
 
   private void emitEntry(Entry entry, long logTime) {

@@ -2,15 +2,10 @@ package io.weir.runtime.operator.sink;
 
 import io.weir.api.connector.FencedException;
 import io.weir.api.connector.PipelinedWriter;
-import io.weir.api.connector.RecordDiverter.RefusedRecord;
-import io.weir.api.connector.RecordRefusedException;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
-import io.weir.protocol.job.Repair;
-import io.weir.protocol.job.SecretMask;
-import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
 import java.io.IOException;
@@ -38,9 +33,6 @@ final class ShardPublisher {
 
   private static final long CONFIRMATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A call that lasts this long is reported, since its own timeout may take minutes. */
-  private static final long STALLED_CALL_SECONDS = 5;
-
   /** The retries of about a second, in which the other shards normally make their claims. */
   private static final int SILENT_BARRIER_RETRY_COUNT = 10;
 
@@ -56,17 +48,14 @@ final class ShardPublisher {
     SHARDS_UNCLAIMED
   }
 
-  /** Only an exception from its diverter makes a writer abandon a publication. */
-  private static final class RecordsDivertedException extends IOException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final OperatorContext context;
   private final Sink<?> sink;
   private final ShardIdentity shard;
   private final ChunkIds chunkIds;
   private final ClaimBarrier barrier;
   private final long divertSequence;
+  private final RefusalHandler refusals;
+  private final StallMonitor stalls;
 
   /** The last restored chunk if the previous attempt has published all of them, and otherwise 0. */
   private long confirmedBaseSequence;
@@ -78,8 +67,6 @@ final class ShardPublisher {
   private final Runnable confirmationListener;
   private final Mailbox mailbox;
   private volatile boolean closed;
-  private volatile @Nullable String stallCause;
-  private volatile @Nullable Long callStartNanos;
   private volatile @Nullable SinkWriter writer;
   private ShardOwnership ownership;
   private volatile long publishedSequence;
@@ -94,13 +81,6 @@ final class ShardPublisher {
   /** The last chunk that a {@link PipelinedWriter} may have published ahead of its publication. */
   private volatile long announcedSequence;
 
-  /** The last chunk of a publication that the destination has refused. */
-  private long refusedSequence;
-
-  /** The last chunk whose refused records this attempt has stored, and their contents. */
-  private long divertedSequence;
-
-  private List<String> divertedContents = List.of();
   private int failureCount;
 
   /**
@@ -124,6 +104,8 @@ final class ShardPublisher {
     attemptedSequence = state.getLastSequence();
     barrier = new ClaimBarrier(context, sink.isKeyed(), ownership);
     divertSequence = state.divertSequence();
+    refusals = new RefusalHandler(context, shard, divertSequence);
+    stalls = new StallMonitor(context);
     restoredState = state;
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
@@ -214,21 +196,8 @@ final class ShardPublisher {
     }
   }
 
-  /**
-   * Returns the error, without secrets, of the last call unless that has succeeded, or else the
-   * duration of a long call.
-   */
   @Nullable String getStallCause() {
-    String cause = stallCause;
-    Long startNanos = callStartNanos;
-    if (cause != null || startNanos == null) {
-      return cause;
-    }
-    long seconds = TimeUnit.NANOSECONDS.toSeconds(context.scheduler().getNanoTime() - startNanos);
-    return seconds < STALLED_CALL_SECONDS
-        ? null
-        : "the sink has waited %d s for its destination, which is unreachable, locked or slow"
-            .formatted(seconds);
+    return stalls.getStallCause();
   }
 
   void close() {
@@ -237,15 +206,7 @@ final class ShardPublisher {
   }
 
   private void executeCall(Runnable call) {
-    mailbox.execute(
-        () -> {
-          callStartNanos = context.scheduler().getNanoTime();
-          try {
-            call.run();
-          } finally {
-            callStartNanos = null;
-          }
-        });
+    mailbox.execute(() -> stalls.runMonitoredCall(call));
   }
 
   private void scheduleRetry(String cause, ChunkRange chunks) {
@@ -326,7 +287,7 @@ final class ShardPublisher {
         TimeUnit.NANOSECONDS.toMicros(context.scheduler().getNanoTime() - startNanos));
     failureCount = 0;
     scheduleConfirmation(publishedSequence);
-    setStallCause(null);
+    stalls.setStallCause(null);
     ShardOwnership current = ownership;
     long sequence = publishedSequence;
     context.taskExecutor().execute(() -> listener.accept(current, sequence));
@@ -356,7 +317,7 @@ final class ShardPublisher {
         confirmedSequence = publishedSequence;
         context.taskExecutor().execute(confirmationListener);
         if (failureCount == 0) {
-          setStallCause(null);
+          stalls.setStallCause(null);
         }
       }
     } catch (FencedException exception) {
@@ -371,16 +332,8 @@ final class ShardPublisher {
   }
 
   private void logRetry(long delayMillis, String cause) {
-    setStallCause(cause);
-    LOGGER.warn("{} retries in {} ms: {}", shard, delayMillis, stallCause);
-  }
-
-  private void setStallCause(@Nullable String cause) {
-    if (cause != null || stallCause != null) {
-      var mask = new SecretMask(context.deployment().job().parameters());
-      stallCause = cause == null ? null : mask.maskText(cause);
-      context.wakeUp().run();
-    }
+    stalls.setStallCause(cause);
+    LOGGER.warn("{} retries in {} ms: {}", shard, delayMillis, stalls.getStallCause());
   }
 
   /** Returns the open writer, or a new one. */
@@ -425,65 +378,22 @@ final class ShardPublisher {
         new ChunkRange(lastSequence, range.packs()).readChunksAfter(publishedSequence);
     attemptedSequence = Math.max(attemptedSequence, lastSequence);
     while (!chunks.isEmpty()) {
-      boolean diverting = publishedSequence < Math.min(refusedSequence, divertSequence);
+      boolean diverting = refusals.mustDivertRecords(publishedSequence);
       long sequence = diverting ? publishedSequence + 1 : lastSequence;
-      PublicationResult result =
+      boolean published =
           diverting
-              ? publishAcceptedRecords(current, chunks.getFirst(), sequence)
-              : publishAllRecords(current, chunks, sequence);
-      if (result != PublicationResult.PUBLISHED) {
-        return result;
+              ? refusals.publishAcceptedRecords(current, chunks.getFirst(), sequence)
+              : refusals.publishAllRecords(current, chunks, publishedSequence, sequence);
+      if (!published) {
+        return PublicationResult.CLAIM_REQUIRED;
       }
+      failureCount = diverting ? 0 : failureCount;
       chunks = diverting ? chunks.subList(1, chunks.size()) : List.of();
       publishedSequence = sequence;
     }
     return publishedSequence < range.lastSequence()
         ? PublicationResult.CLAIM_REQUIRED
         : PublicationResult.PUBLISHED;
-  }
-
-  /** Requires a claim once it has stored the refused records: see {@link Diversion}. */
-  private PublicationResult publishAcceptedRecords(SinkWriter current, byte[] chunk, long sequence)
-      throws IOException {
-    try {
-      current.publishAcceptedRecords(
-          chunk,
-          sequence,
-          records -> {
-            List<String> contents = records.stream().map(RefusedRecord::content).toList();
-            if (divertedSequence != sequence || !divertedContents.equals(contents)) {
-              new DivertedRecords(context, sequence).divertRecords(records);
-              divertedContents = contents;
-              divertedSequence = sequence;
-              throw new RecordsDivertedException();
-            }
-          });
-    } catch (RecordsDivertedException _) {
-      return PublicationResult.CLAIM_REQUIRED;
-    }
-    failureCount = 0;
-    return PublicationResult.PUBLISHED;
-  }
-
-  private PublicationResult publishAllRecords(
-      SinkWriter current, List<byte[]> chunks, long lastSequence) throws IOException {
-    try {
-      current.publishChunks(chunks, lastSequence);
-      return PublicationResult.PUBLISHED;
-    } catch (RecordRefusedException exception) {
-      refusedSequence = lastSequence;
-      if (publishedSequence < divertSequence) {
-        return PublicationResult.CLAIM_REQUIRED;
-      }
-      throw new RecordRefusedException(
-          "%s: the destination refuses a committed record. Make it accept the record, or run `%s` to move the record to the store's %s and publish the rest: %s"
-              .formatted(
-                  shard,
-                  shard.formatCommand(Repair.Action.DIVERT_RECORD),
-                  StoreLayout.getDivertedPrefix(context.deployment().job().id()),
-                  exception.getMessage()),
-          exception);
-    }
   }
 
   private void failTask(Throwable failure) {

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -125,49 +126,38 @@ public final class WorkerRuntime implements JobHost {
   @Override
   public CompletableFuture<PlannedJob> planJob(
       JobSpec job, int threadCount, @Nullable JobPlan previousPlan) {
-    var result = new CompletableFuture<PlannedJob>();
     WorkerServices scoped = services.withScope(job);
-    scoped
-        .scheduler()
-        .executeBlocking(
-            () -> {
-              try {
-                // Refuses an invalid value before a deployment reads it.
-                RelayTable.readMinWorkerCount(job.parameters());
-                WriteGroups.readMinWorkerCount(job.parameters());
-                RuntimeParameters.readSmallRegionMinWorkers(job.parameters());
-                RuntimeParameters.readStandby(job.parameters());
-                if (CheckpointLogs.isSelected(job)) {
-                  CheckpointLogs.openLog(services.logTransports().values(), job).close();
-                }
-                var parameters = new Parameters(job.parameters());
-                JobSpec observed = job.withParameters(parameters.asMap());
-                PhysicalGraph graph = scoped.buildGraph(observed);
-                JobPlan plan =
-                    new Planner(graph, job, previousPlan)
-                        .createPlan(
-                            threadCount,
-                            (edgeName, transport) ->
-                                prepareTransport(observed, edgeName, transport));
-                List<String> regionNames =
-                    graph.listRegionGraphs().stream()
-                        .flatMap(region -> region.getLogicalGraph().regions().stream())
-                        .map(RegionDeclaration::name)
-                        .toList();
-                result.complete(
-                    new PlannedJob(
-                        job.id(),
-                        plan,
-                        parameters.listReadNames(),
-                        regionNames,
-                        ConnectionCheck.fetchServerIds(graph, job, services.logTransports())));
-              } catch (OutOfMemoryError error) {
-                throw error;
-              } catch (Throwable failure) {
-                result.completeExceptionally(failure);
-              }
-            });
-    return result;
+    return submitBlockingCall(
+        scoped,
+        () -> {
+          // Refuses an invalid value before a deployment reads it.
+          RelayTable.readMinWorkerCount(job.parameters());
+          WriteGroups.readMinWorkerCount(job.parameters());
+          RuntimeParameters.readSmallRegionMinWorkers(job.parameters());
+          RuntimeParameters.readStandby(job.parameters());
+          if (CheckpointLogs.isSelected(job)) {
+            CheckpointLogs.openLog(services.logTransports().values(), job).close();
+          }
+          var parameters = new Parameters(job.parameters());
+          JobSpec observed = job.withParameters(parameters.asMap());
+          PhysicalGraph graph = scoped.buildGraph(observed);
+          JobPlan plan =
+              new Planner(graph, job, previousPlan)
+                  .createPlan(
+                      threadCount,
+                      (edgeName, transport) -> prepareTransport(observed, edgeName, transport));
+          List<String> regionNames =
+              graph.listRegionGraphs().stream()
+                  .flatMap(region -> region.getLogicalGraph().regions().stream())
+                  .map(RegionDeclaration::name)
+                  .toList();
+          return new PlannedJob(
+              job.id(),
+              plan,
+              parameters.listReadNames(),
+              regionNames,
+              ConnectionCheck.fetchServerIds(graph, job, services.logTransports()));
+        });
   }
 
   @Override
@@ -214,22 +204,13 @@ public final class WorkerRuntime implements JobHost {
 
   @Override
   public CompletableFuture<?> checkConnections(JobSpec job) {
-    var result = new CompletableFuture<Void>();
     WorkerServices scoped = services.withScope(job);
-    scoped
-        .scheduler()
-        .executeBlocking(
-            () -> {
-              try {
-                ConnectionCheck.checkRegion(scoped.buildGraph(job), job, services.logTransports());
-                result.complete(null);
-              } catch (OutOfMemoryError error) {
-                throw error;
-              } catch (Throwable failure) {
-                result.completeExceptionally(failure);
-              }
-            });
-    return result;
+    return submitBlockingCall(
+        scoped,
+        () -> {
+          ConnectionCheck.checkRegion(scoped.buildGraph(job), job, services.logTransports());
+          return null;
+        });
   }
 
   @Override
@@ -330,6 +311,25 @@ public final class WorkerRuntime implements JobHost {
           "edge " + edgeName + " cannot use transport=" + transport + ": " + exception.getMessage(),
           exception);
     }
+  }
+
+  /** An {@link OutOfMemoryError} reaches the scheduler instead of the returned future. */
+  private static <T extends @Nullable Object> CompletableFuture<T> submitBlockingCall(
+      WorkerServices scoped, Callable<T> call) {
+    var result = new CompletableFuture<T>();
+    scoped
+        .scheduler()
+        .executeBlocking(
+            () -> {
+              try {
+                result.complete(call.call());
+              } catch (OutOfMemoryError error) {
+                throw error;
+              } catch (Throwable failure) {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result;
   }
 
   private JobRuntime getJob(long sequence) {

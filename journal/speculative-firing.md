@@ -75,7 +75,27 @@ Each figure is one run of 2.2 million records:
 So a million records per partition take at least 0.85 s, and no format changes that much. None was kept: LZ4 would double the checkpoints and exceed the cache's memory.
 A topic with more partitions would divide that time. That was not run, since the benchmark keeps its topics.
 
-At full speed, the tasks took all cores for 1.3 to 2.3 s, beside the alert region. They now spread their ranges over 70% of the lead. That change has not been timed, and neither has its effect on the alert delay.
+At full speed, the tasks took all cores for 1.3 to 2.3 s, beside the alert region. They now spread their ranges over 70% of the lead. That change has not been timed by itself.
+
+### With and without speculation
+
+`benchmarks/grid delay --duration 110` at 0cce3dba, with the work spread, alternated with the same command plus `--submit '--param speculation-ms=0' --load ''`. Both have the checkpoint log.
+The output with speculation was verified and exact. The output without it was not verified, to save time. Delays are in ms, and the runs are in their order.
+
+| speculation | alert p50 | p99 | p99.9 | input acknowledgment p99 | window p50 | p99 | largest delay of each measured close | engine's cores | steal time, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| on | 65 | 584 | 856 | 376 | 2,734 | 7,303 | 7,457, 4,188, 3,584 | 6.60 | 1,141 |
+| off | 124 | 1,019 | 1,279 | 825 | 3,342 | 5,399 | 5,044, 5,457, 5,598 | 7.01 | 1,514 |
+| on | 35 | 130 | 192 | 36 | 1,818 | 3,535 | 3,667, 3,067, 2,294 | 6.16 | 353 |
+| off | 30 | 98 | 140 | 23 | 1,471 | 3,824 | 3,921, 2,747, 2,061 | 5.14 | 88 |
+| on | 31 | 68 | 100 | 16 | 1,293 | 2,224 | 2,383, 1,930, 1,871 | 5.77 | 11 |
+| off | 30 | 61 | 79 | 13 | 1,580 | 3,211 | 3,299, 2,900, 2,418 | 5.25 | 3 |
+
+The host was overloaded during the first two pairs, so only the third compares the settings. In it, speculation lowers the window p99 by 1.0 s, and costs 6 ms of alert p99 and 0.5 cores.
+One pair is weak evidence, and its phases favor speculation: that run's first close fell in the warm-up, and the other's was measured. Their second and third closes differ by about 0.5 s.
+The 2.2 s are also within the 2.1 to 2.8 s of 7469142a, which had no speculation.
+
+In a storm, the two runs with little steal time had an alert p99 of 104 and 109 ms, against 77 to 88 ms at 7469142a. Since f568b34a also halved the alert sink's shards, the cause is unknown. No storm ran with only one of the changes.
 
 ### At the full shape
 

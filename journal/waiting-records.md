@@ -31,6 +31,12 @@ A join whose versions are independent keeps its local pause, which is exact and 
 The lead follows the sources' time, not the buffer's, so sources accelerate while the task refuses its input. With credit windows as large as a limit of 512 KiB, one timing of `WaitLimitTest` stopped for good.
 A task's windows now share an eighth of the limit, and frames without records pass it.
 
+## Reorder buffers that order by stamp
+
+Such a buffer refused the channels that were ahead once it had grown by half of its memory since the last snapshot. Behind a join, that blocked the join's other tasks, then their producers, and so the versions that the slowest task awaited.
+The job advanced by that half in each checkpoint: seed 810992 of the `async` job, with 399 bytes of memory, published nothing for 30 s. A buffer that `WaitingBuffers` lists now spills up to three quarters of the limit first, as one that orders by offset does.
+Doubling the allowance while the frontier stands still was not built, since each wait would still cost several checkpoints.
+
 ## What remains
 
 - Sources start each attempt without a limit, and a loading task takes a reserve of input. A restart during a pause therefore adds up to that much: two attempts took a buffer from 256 KiB past a limit of 512 KiB, where it stopped with its cause. The default leaves 2 GiB for this.

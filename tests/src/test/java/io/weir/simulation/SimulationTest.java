@@ -50,6 +50,12 @@ final class SimulationTest {
     new Simulation(108209, directory, RandomJob::createWithOrderMarks).runSimulation();
   }
 
+  /** This seed has a join of one stream with itself, and a reorder buffer with 399 bytes behind. */
+  @Test
+  void keepsPublishingWhileAReorderBufferAwaitsLogTime() {
+    new Simulation(810992, directory, RandomJob::createWithAsyncMaps).runSimulation();
+  }
+
   @SeededTest(seedCount = 20)
   void keepsPromisesWithStripedCheckpoints(long seed) {
     new Simulation(seed, directory).runWithStripes();

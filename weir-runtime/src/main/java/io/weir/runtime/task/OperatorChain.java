@@ -230,6 +230,7 @@ final class OperatorChain {
             resets,
             !head.inputs().isEmpty()
                 && setup.graph().getInputProperties(head, 0).statefulDepth() > 0,
+            waitLimit != null,
             RestoredStamps.selectBufferRule(context.deployment(), setup.graph(), head));
     if (setup.graph().needsStampOrder(head)) {
       return OrderedOperator.orderByStamp(

@@ -41,11 +41,15 @@ public final class OrderedOperator implements Operator {
    * What the buffer's position in the graph implies.
    *
    * @param followsStatefulFunction true if the input can have the results of a stateful function
+   * @param awaitsLogTime true if records that wait for log time can hold the frontier back
    * @param stampRule adapts the restored records
    */
   public record Rules(
-      TimeResets resets, boolean followsStatefulFunction, UnaryOperator<byte[]> stampRule) {
-    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, records -> records);
+      TimeResets resets,
+      boolean followsStatefulFunction,
+      boolean awaitsLogTime,
+      UnaryOperator<byte[]> stampRule) {
+    public static final Rules DEFAULT = new Rules(TimeResets.NONE, true, false, records -> records);
   }
 
   private final OperatorContext context;
@@ -61,6 +65,7 @@ public final class OrderedOperator implements Operator {
   private final @Nullable Supplier<Stamp> inputStamp;
   private final boolean awaitsOffsets;
   private final boolean followsStatefulFunction;
+  private final boolean awaitsLogTime;
   private final boolean forwardsBareRecords;
   private final MergeBuffer stamped;
   private final ReorderBuffer buffer = new ReorderBuffer();
@@ -94,6 +99,7 @@ public final class OrderedOperator implements Operator {
       Rules rules) {
     this.maxSpilledBytes = context.readMaxWaitingBytes() / 4 * 3;
     this.followsStatefulFunction = rules.followsStatefulFunction();
+    this.awaitsLogTime = rules.awaitsLogTime();
     this.inputStamp = inputStamp;
     this.forwardsBareRecords = forwardsBareRecords;
     this.stamped = new MergeBuffer(context.storage(), context.memoryLimit());
@@ -179,9 +185,7 @@ public final class OrderedOperator implements Operator {
       return true;
     }
     if (inputStamp != null) {
-      // The limit rises with each snapshot, in case the frontier waits for a refused producer.
-      return stamped.getByteCount()
-              <= Math.min(maxSpilledBytes, stampedBytesAtSnapshot + context.memoryBytes() / 2)
+      return stamped.getByteCount() <= getMaxStampedBytes()
           || !inputStamp.get().isBefore(channelFrontier.getStamp());
     }
     return spilled.getByteCount() <= maxSpilledBytes
@@ -299,6 +303,17 @@ public final class OrderedOperator implements Operator {
     spilled.listBlobs().forEach(Blob::releaseBlob);
     stamped.releaseBlobs();
     delegate.close();
+  }
+
+  /**
+   * Log time advances only while every producer takes input, so a buffer that awaits it spills
+   * first. Any other limit rises with each snapshot, in case the frontier waits for a refused
+   * producer.
+   */
+  private long getMaxStampedBytes() {
+    return awaitsLogTime
+        ? maxSpilledBytes
+        : Math.min(maxSpilledBytes, stampedBytesAtSnapshot + context.memoryBytes() / 2);
   }
 
   private long getHeldBytes() {

@@ -180,7 +180,7 @@ final class OrderedOperatorTest {
             context,
             new RecordingOperator(),
             origin -> frontier[origin],
-            new OrderedOperator.Rules(TimeResets.NONE, false, records -> records));
+            new OrderedOperator.Rules(TimeResets.NONE, false, false, records -> records));
     assertThat(drainOperator()).isEmpty();
     frontier[0] = 1;
     assertThat(drainOperator()).isEqualTo(expected);

@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Scale](scale.md)
 - [The grid job on the reference deployment](deployment.md)
 - [Alerts through the loss of a real zone](real-zones.md)
+- [Five times the load](five-times-the-load.md)
 - [Where the time goes at the full size](full-size.md)
 - [Nexmark](nexmark.md)
 

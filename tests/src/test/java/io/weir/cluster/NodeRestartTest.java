@@ -3,17 +3,12 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.weir.http.ApiClient;
-import io.weir.http.Polling;
-import io.weir.network.ClusterSecret;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** {@code NodeCommandTest} covers a coordinator that ends in the later phases of its restart. */
 @Tag("process")
 final class NodeRestartTest {
   @TempDir Path directory;
@@ -22,40 +17,19 @@ final class NodeRestartTest {
   void keepsTheMajorityIfARestartedCoordinatorEndsAtOnce() throws Exception {
     try (var cluster = new TestCluster(directory, false)) {
       cluster.startCluster(1, 1);
-      String leaderId = cluster.findLeader().path("id").asText();
-      String leaderUrl = cluster.findNode(leaderId).path("http_url").asText();
-      var secret = new ClusterSecret(Files.readString(directory.resolve("cluster/secret")).strip());
-      var client = new ApiClient(List.of(leaderUrl), secret);
-      List<JsonNode> followers =
-          cluster.listNodes(
-              node ->
-                  node.path("id").asText().startsWith("coordinator")
-                      && !node.path("id").asText().equals(leaderId));
-      String firstId = followers.getFirst().path("id").asText();
-      String secondId = followers.getLast().path("id").asText();
+      JsonNode nextPid = cluster.findNode("coordinator-3").path("pid");
 
-      TestCluster.Command restart =
-          cluster.startWeir("node restart --id " + firstId + "," + secondId);
-      waitForReplica(client, firstId, false);
-      waitForReplica(client, firstId, true);
-      Thread.sleep(500);
-      long pid =
-          Long.parseLong(
-              Files.readString(directory.resolve("cluster/pids/" + firstId + ".pid")).strip());
-      ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+      cluster.environment.put("WEIR_JAVA_OPTIONS", "-XX:+UnknownOption");
+      TestCluster.Result restart = cluster.runWeir("node restart --id coordinator-2,coordinator-3");
 
-      assertThat(restart.awaitResult().output()).contains(firstId + " has ended after its restart");
-      assertThat(cluster.findNode(secondId).path("pid")).isEqualTo(followers.getLast().path("pid"));
+      assertThat(restart.exitCode()).isNotZero();
+      assertThat(restart.output())
+          .contains(
+              "no further node is restarted: coordinator-2 ended at startup", "UnknownOption");
+      JsonNode next = cluster.findNode("coordinator-3");
+      assertThat(next.path("pid")).isEqualTo(nextPid);
+      assertThat(next.path("alive").asBoolean()).isTrue();
+      assertThat(cluster.findLeader().path("id").asText()).isIn("coordinator-1", "coordinator-3");
     }
-  }
-
-  private static void waitForReplica(ApiClient client, String id, boolean caughtUp)
-      throws IOException {
-    Polling.waitUntil(
-        TestCluster.TIMEOUT,
-        "id=" + id + " does not have caughtUp=" + caughtUp,
-        () ->
-            client.listReplicas().stream()
-                .anyMatch(replica -> replica.id().equals(id) && replica.caughtUp() == caughtUp));
   }
 }

@@ -18,7 +18,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -242,16 +241,7 @@ public final class LocalCluster {
           () -> {
             for (Map.Entry<LocalNode, Process> started : processes.entrySet()) {
               if (!started.getValue().isAlive()) {
-                List<String> log =
-                    new String(
-                            Files.readAllBytes(started.getKey().getLogFile()),
-                            StandardCharsets.UTF_8)
-                        .lines()
-                        .toList();
-                throw new IOException(
-                    started.getKey().id()
-                        + " ended at startup: "
-                        + String.join("\n", log.subList(Math.max(0, log.size() - 5), log.size())));
+                throw new IOException(started.getKey().describeExit());
               }
             }
             starting.removeIf(

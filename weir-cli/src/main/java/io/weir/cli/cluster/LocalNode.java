@@ -6,6 +6,7 @@ import io.weir.cli.process.LogRotation;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +63,15 @@ record LocalNode(
     return Optional.ofNullable(readPid())
         .flatMap(ProcessHandle::of)
         .filter(process -> process.info().commandLine().orElse("").contains(getMarker()));
+  }
+
+  /** Returns the error message, with the log's last lines, for a process that did not stay up. */
+  String describeExit() throws IOException {
+    List<String> log =
+        new String(Files.readAllBytes(getLogFile()), StandardCharsets.UTF_8).lines().toList();
+    return id
+        + " ended at startup: "
+        + String.join("\n", log.subList(Math.max(0, log.size() - 5), log.size()));
   }
 
   /** Starts the process in its own session, so that it outlives the terminal. */

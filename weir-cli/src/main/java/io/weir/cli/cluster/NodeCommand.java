@@ -9,7 +9,7 @@ import io.weir.protocol.format.Release;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,7 @@ public final class NodeCommand {
       @Mixin DirectoryOption directory,
       @Option(names = "--id", split = ",", paramLabel = "ID", description = "Default: all nodes.")
           @Nullable List<String> ids)
-      throws IOException {
+      throws IOException, InterruptedException {
     LocalCluster cluster = directory.openCluster();
     List<LocalNode> nodes =
         ids == null ? cluster.listNodes() : ids.stream().map(id -> findNode(cluster, id)).toList();
@@ -90,10 +90,15 @@ public final class NodeCommand {
       FormatVersion.checkSupported(
           Release.CURRENT, client.getJson("/api/cluster").path("format_version").asInt());
       for (LocalNode node : nodes) {
-        if (node.getHttpUrl() == null) {
-          restartWorker(cluster, client, node);
-        } else {
-          restartCoordinator(cluster, client, node);
+        try {
+          if (node.getHttpUrl() == null) {
+            restartWorker(cluster, client, node);
+          } else {
+            restartCoordinator(cluster, client, node);
+          }
+        } catch (IOException exception) {
+          throw new IOException(
+              "no further node is restarted: " + exception.getMessage(), exception);
         }
         System.out.println(node.id() + " has restarted");
       }
@@ -101,19 +106,28 @@ public final class NodeCommand {
   }
 
   private static void restartCoordinator(LocalCluster cluster, ApiClient client, LocalNode node)
-      throws IOException {
+      throws IOException, InterruptedException {
     waitForReplicas(
         client,
         id -> !id.equals(node.id()),
         node.id() + " is not restarted, since another coordinator is down or behind");
     cluster.stopNodes(List.of(node));
     cluster.startNodes(List.of(node), () -> true);
-    waitForReplicas(client, node.id()::equals, node.id() + " runs but has not caught up");
-    LockSupport.parkNanos(MIN_UPTIME.toNanos());
-    if (node.findProcess().isEmpty()) {
-      throw new IOException(
-          "%s has ended after its restart, so no further node is restarted: see %s"
-              .formatted(node.id(), node.getLogFile()));
+    waitUntilStable(
+        node, () -> node.findProcess().isPresent(), () -> areCaughtUp(client, node.id()::equals));
+  }
+
+  /** Waits for {@code caughtUp} and then for {@link #MIN_UPTIME}. Fails if the node ends before. */
+  static void waitUntilStable(
+      LocalNode node, BooleanSupplier running, Polling.Probe<Boolean> caughtUp)
+      throws IOException, InterruptedException {
+    Polling.waitUntil(
+        CATCH_UP_TIMEOUT,
+        node.id() + " runs but has not caught up",
+        () -> !running.getAsBoolean() || caughtUp.check());
+    Thread.sleep(MIN_UPTIME);
+    if (!running.getAsBoolean()) {
+      throw new IOException(node.describeExit());
     }
   }
 
@@ -134,14 +148,15 @@ public final class NodeCommand {
 
   private static void waitForReplicas(
       ApiClient client, Predicate<String> idFilter, String timeoutMessage) throws IOException {
-    Polling.waitUntil(
-        CATCH_UP_TIMEOUT,
-        timeoutMessage,
-        () ->
-            client.findLeaderUrl().isPresent()
-                && client.listReplicas().stream()
-                    .filter(replica -> idFilter.test(replica.id()))
-                    .allMatch(ReplicaStatus::caughtUp));
+    Polling.waitUntil(CATCH_UP_TIMEOUT, timeoutMessage, () -> areCaughtUp(client, idFilter));
+  }
+
+  private static boolean areCaughtUp(ApiClient client, Predicate<String> idFilter)
+      throws IOException {
+    return client.findLeaderUrl().isPresent()
+        && client.listReplicas().stream()
+            .filter(replica -> idFilter.test(replica.id()))
+            .allMatch(ReplicaStatus::caughtUp);
   }
 
   private static LocalNode findNode(LocalCluster cluster, String id) {

@@ -3,6 +3,8 @@ package io.weir.codec;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,15 @@ public final class Codecs {
           return new DerivedCodec<>(
               CodecBuilder.compileWriter(shape),
               CodecBuilder.compileReader(shape, shape, type.getSimpleName()));
+        }
+      };
+
+  /** Each reader is a new class, which the JIT compiler has to compile again. */
+  private static final ClassValue<Map<String, Codec<?>>> CODECS_BY_STORED_SCHEMA =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Codec<?>> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
         }
       };
 
@@ -87,7 +98,15 @@ public final class Codecs {
    * been added, removed, reordered or widened from int to long; constants and subtypes may have
    * been added.
    */
+  @SuppressWarnings("unchecked")
   public static <T> Codec<T> forStoredSchema(Class<T> type, String storedSchema) {
+    return (Codec<T>)
+        CODECS_BY_STORED_SCHEMA
+            .get(type)
+            .computeIfAbsent(storedSchema, _ -> compileStoredCodec(type, storedSchema));
+  }
+
+  private static Codec<?> compileStoredCodec(Class<?> type, String storedSchema) {
     return new DerivedCodec<>(
         CODECS.get(type).writer(),
         CodecBuilder.compileReader(

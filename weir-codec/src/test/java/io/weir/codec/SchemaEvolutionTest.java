@@ -49,6 +49,14 @@ class SchemaEvolutionTest {
   }
 
   @Test
+  void compilesOneReaderForEachStoredSchema() {
+    assertThat(Codecs.forStoredSchema(WithDefaults.class, "record(id:int)"))
+        .isSameAs(Codecs.forStoredSchema(WithDefaults.class, "record(id:int)"))
+        .isNotSameAs(
+            Codecs.forStoredSchema(WithDefaults.class, Codecs.getSchema(WithDefaults.class)));
+  }
+
+  @Test
   void givesAnAddedComponentItsDeclaredDefault() {
     var output = new ByteWriter();
     Codecs.forType(Integer.class).writeValue(7, output);

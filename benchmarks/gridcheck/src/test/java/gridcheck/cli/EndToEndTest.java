@@ -40,7 +40,9 @@ class EndToEndTest {
   private static final String JOB_OPTIONS =
       " --window-ms 1000 --lateness-ms 200 --max-skew-ms 200 --season-windows 2 --history-depth 3";
   private static final String VERIFY = "verify --timeout 0 --grace-period 0" + JOB_OPTIONS;
-  private static final int FIRST_PORT = 22_900;
+
+  /** Above the ports that concurrent modules reserve, and below the ephemeral range. */
+  private static final int FIRST_PORT = 29_900;
 
   @TempDir private static Path directory;
   private static Broker broker;

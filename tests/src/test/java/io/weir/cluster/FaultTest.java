@@ -122,7 +122,7 @@ final class FaultTest {
   void acknowledgesNothingWithoutAMajorityAndCatchesUpAnEmptyReplica()
       throws IOException, InterruptedException {
     List<JsonNode> followers =
-        cluster.listNodes(
+        cluster.listNodesFromLeader(
             node ->
                 node.path("role").asText().equals("coordinator")
                     && !node.path("leader").asBoolean());

@@ -123,7 +123,9 @@ final class OperationsTest {
     assertRefusal("worker drain worker-1 worker-2", "no other worker");
     runWeir("cluster start --workers 3");
     runWeir("job rescale counter --parallelism 0");
-    assertThat(cluster.findNode("worker-3").path("task_count").asInt()).isPositive();
+    assertThat(cluster.listNodesFromLeader(node -> node.path("task_count").asInt() > 0))
+        .map(node -> node.path("id").asText())
+        .contains("worker-3");
     runWeir("worker drain worker-1");
     JsonNode drained = runWeir("worker list --json").parseLastLine().get(0);
     assertThat(drained.path("exclusion").asText()).isEqualTo("DRAINED");

@@ -69,7 +69,7 @@ final class ProcessKubelet implements AutoCloseable {
   void killPod(ProcessPod pod) {
     stoppedPods.add(pod);
     readyPods.remove(pod);
-    pod.process.destroyForcibly().onExit().join();
+    TestCluster.waitForExit(pod.process.destroyForcibly());
   }
 
   @Override

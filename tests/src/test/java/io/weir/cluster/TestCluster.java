@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -31,6 +32,7 @@ final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(4);
   static final Path ROOT = Path.of("").toAbsolutePath().getParent();
   static final String GRID_JAR = ROOT.resolve("examples/grid/target/grid.jar").toString();
+  private static final Predicate<JsonNode> IS_LEADER = node -> node.path("leader").asBoolean();
 
   /** A finished command. */
   record Result(int exitCode, String output) {
@@ -47,7 +49,7 @@ final class TestCluster implements AutoCloseable {
   /** A started command. */
   record Command(Process process, Path outputFile) {
     Result awaitResult() throws IOException {
-      process.onExit().orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+      waitForExit(process);
       return new Result(process.exitValue(), Files.readString(outputFile));
     }
   }
@@ -87,7 +89,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void restartBroker() throws IOException {
-    broker.destroyForcibly().onExit().join();
+    waitForExit(broker.destroyForcibly());
     startBroker();
   }
 
@@ -207,10 +209,18 @@ final class TestCluster implements AutoCloseable {
   }
 
   JsonNode findLeader() throws IOException {
+    return listNodesFromLeader(IS_LEADER).getFirst();
+  }
+
+  /** Like {@link #listNodes}, but waits for a leader, without which no node has a task count. */
+  List<JsonNode> listNodesFromLeader(Predicate<JsonNode> filter) throws IOException {
     return Polling.waitUntilPresent(
-        TIMEOUT,
-        "no leader",
-        () -> listNodes(node -> node.path("leader").asBoolean()).stream().findFirst());
+            TIMEOUT,
+            "no leader",
+            () -> Optional.of(listNodes(_ -> true)).filter(all -> all.stream().anyMatch(IS_LEADER)))
+        .stream()
+        .filter(filter)
+        .toList();
   }
 
   void sendSignal(String signal, JsonNode node) throws IOException {
@@ -247,9 +257,12 @@ final class TestCluster implements AutoCloseable {
 
   void restartBusiestWorker() throws IOException {
     JsonNode worker =
-        listNodes(node -> node.path("task_count").asInt() > 0).stream()
-            .max(Comparator.comparingInt(node -> node.path("task_count").asInt()))
-            .orElseThrow();
+        Polling.waitUntilPresent(
+            TIMEOUT,
+            "no worker has tasks",
+            () ->
+                listNodes(node -> node.path("task_count").asInt() > 0).stream()
+                    .max(Comparator.comparingInt(node -> node.path("task_count").asInt())));
     sendSignal("KILL", worker);
     startNode(worker);
   }
@@ -261,10 +274,14 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     runWeir("cluster stop");
-    // For an ended process whose pid was reused, onExit would wait for the new one.
-    processes.stream()
-        .filter(Process::isAlive)
-        .forEach(process -> process.destroyForcibly().onExit().join());
+    processes.forEach(process -> waitForExit(process.destroyForcibly()));
+  }
+
+  /** For an ended process whose pid was reused, {@code onExit} would wait for the new owner. */
+  static void waitForExit(Process process) {
+    if (process.isAlive()) {
+      process.onExit().orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+    }
   }
 
   /** The brokers' directories of a fixture are named after the ports of its recording. */

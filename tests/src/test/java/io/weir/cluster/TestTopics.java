@@ -4,6 +4,7 @@ import io.weir.http.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,7 +34,11 @@ record TestTopics(String bootstrapServers) {
   }
 
   KafkaProducer<String, byte[]> createProducer() {
-    return new KafkaProducer<>(createConfig(), new StringSerializer(), new ByteArraySerializer());
+    // With more requests in flight, a new partition can refuse the first batch and accept the
+    // second. It then never accepts the first.
+    var config = new HashMap<>(createConfig());
+    config.put("max.in.flight.requests.per.connection", 1);
+    return new KafkaProducer<>(config, new StringSerializer(), new ByteArraySerializer());
   }
 
   /** Waits for at least {@code recordCount} committed records, and returns all that it has read. */

@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.coordinator.Fixtures;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.LogEntry;
+import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,7 +24,38 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailedCleanupTest {
   private static final NodeAddress ADDRESS = new NodeAddress("a", 0, "a", Map.of());
 
-  @TempDir Path directory;
+  /** Ratis starts another term after a pause of its process, which adopts the job once more. */
+  private record SingleTermLog(ReplicatedState state) implements ReplicatedLog {
+    @Override
+    public long getLeaderTerm() {
+      return 1;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmLeadership(long term) {
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmCommits(long term, List<LogEntry.Commit> commits) {
+      throw new AssertionError("commits=" + commits + " without a worker");
+    }
+
+    @Override
+    public CompletableFuture<?> appendEntry(LogEntry entry) {
+      state.applyEntry(entry);
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public List<NodeAddress> listPeers() {
+      return List.of();
+    }
+
+    @Override
+    public void transferLeadership(String replicaId) {}
+  }
+
   private final CompletableFuture<Boolean> deletionEnd = new CompletableFuture<>();
 
   @ParameterizedTest
@@ -39,8 +70,8 @@ class FailedCleanupTest {
     }
     var network = new MemoryNetwork(ADDRESS, Map.of());
     var state = new ReplicatedState();
-    try (var scheduler = new ThreadScheduler("a", 1);
-        var log = RatisLog.openLog(scheduler, network, List.of(ADDRESS), directory, store, state)) {
+    var log = new SingleTermLog(state);
+    try (var scheduler = new ThreadScheduler("a", 1)) {
       var coordinator =
           new Coordinator(new Coordinator.Services(scheduler, network, log, state, jobStore));
       while (coordinator.callLeader(CompletableFuture::completedFuture).get().isEmpty()) {

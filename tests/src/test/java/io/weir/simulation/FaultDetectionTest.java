@@ -82,14 +82,17 @@ final class FaultDetectionTest {
   }
 
   @Test
-  void reportsAndLeavesARootThatTheLeaderCannotReach() {
+  void reportsAndLeavesARootThatNoReplicaReaches() {
     var cluster = new ScriptedCluster(3);
     cluster.submitJob("job");
-    cluster.nodes.get(cluster.raft.getLeaderId()).cutUntilNanos.put("worker-0", END_NANOS);
+    String leaderId = cluster.raft.getLeaderId();
+    SimulatedCluster.COORDINATOR_IDS.forEach(
+        id -> cluster.nodes.get(id).cutUntilNanos.put("worker-0", END_NANOS));
     cluster.advanceClock(6000);
     assertThat(cluster.getJob("job").stallCause())
         .isEqualTo("the leader cannot connect to worker-0");
     cluster.advanceClock(60_000);
+    assertThat(cluster.raft.getLeaderId()).isEqualTo(leaderId);
     assertThat(listMemberIds(cluster)).containsExactly("worker-1", "worker-2");
     assertThat(cluster.getJob("job").record().deployment().attempt()).isEqualTo(2);
   }

@@ -2,13 +2,14 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.protocol.net.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The leader lacks the store, and one follower has a further fault. */
+/** The leader lacks the store or a link, and a follower can have a further fault. */
 @Tag("simulation")
 final class LeaderHandoverTest {
   private static final long END_NANOS = Long.MAX_VALUE / 2;
@@ -46,6 +47,32 @@ final class LeaderHandoverTest {
     scenario.advanceClock(15_000);
 
     assertThat(cluster.raft.getLeaderId()).isEqualTo(leaderId);
+  }
+
+  @SeededTest(seedCount = 6)
+  void keepsTheAttemptIfAFollowerReachesItsRoot(long seed) {
+    var scenario = new RescueScenario(seed, directory);
+    SimulatedCluster cluster = scenario.cluster;
+    String leaderId = cluster.raft.getLeaderId();
+    List<String> followerIds = listFollowerIds(cluster);
+    String rootId = listMembers(cluster).getFirst().id();
+    cluster.nodes.get(followerIds.getFirst()).cutUntilNanos.put(rootId, END_NANOS);
+    // A silent worker without peers cannot be told from a lost one.
+    if (seed % 2 == 0 || listMembers(cluster).size() == 1) {
+      cluster.nodes.get(leaderId).cutUntilNanos.put(rootId, END_NANOS);
+    } else {
+      cluster.nodes.get(rootId).cutUntilNanos.put(leaderId, END_NANOS);
+    }
+
+    scenario.finishJob();
+
+    assertThat(cluster.getLastRecord().errors()).isEmpty();
+    assertThat(cluster.getLastRecord().deployment().attempt()).isEqualTo(1);
+    assertThat(cluster.raft.getLeaderId()).isEqualTo(followerIds.getLast());
+  }
+
+  private static List<NodeAddress> listMembers(SimulatedCluster cluster) {
+    return cluster.getLastRecord().deployment().placement().workers();
   }
 
   private static List<String> listFollowerIds(SimulatedCluster cluster) {

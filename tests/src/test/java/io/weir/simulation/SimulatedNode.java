@@ -103,6 +103,11 @@ final class SimulatedNode implements Scheduler, Network {
                     () -> List.copyOf(peer.links.values()).forEach(SimulatedLink::checkPeer)));
   }
 
+  /** Returns true while what this node sends to {@code peerId} is held back. */
+  boolean isCutFrom(String peerId) {
+    return cutUntilNanos.getOrDefault(peerId, 0L) > queue.getNanos();
+  }
+
   /** Fails one link, which loses its undelivered messages although both processes continue. */
   void breakLink() {
     if (!links.isEmpty()) {

@@ -377,7 +377,24 @@ final class Simulation {
             .filter(FaultSchedule.Kind::suitsCoordinators)
             .toList(),
         SimulatedCluster.COORDINATOR_IDS);
+    replaceUnheardLeader(null);
     finishFirstAttempt();
+  }
+
+  /**
+   * Followers elect another leader if none has heard theirs for one to two seconds. Other scenarios
+   * let such a leader continue, which no safety property may depend on.
+   */
+  private void replaceUnheardLeader(String previousUnheardId) {
+    String leaderId = cluster.raft.getLeaderId();
+    List<String> followerIds =
+        SimulatedCluster.COORDINATOR_IDS.stream().filter(id -> !id.equals(leaderId)).toList();
+    boolean unheard =
+        leaderId != null && followerIds.stream().allMatch(cluster.nodes.get(leaderId)::isCutFrom);
+    if (unheard && leaderId.equals(previousUnheardId)) {
+      cluster.raft.electLeaderAmong(followerIds);
+    }
+    queue.scheduleAfterMillis(1000, () -> replaceUnheardLeader(unheard ? leaderId : null));
   }
 
   /** A leader that fails while it ends the job does cause one more attempt. */

@@ -56,6 +56,12 @@ final class SimulationTest {
     new Simulation(810992, directory, RandomJob::createWithAsyncMaps).runSimulation();
   }
 
+  /** This seed cuts the leader from both followers and from the root for 12 s. */
+  @Test
+  void keepsItsAttemptIfNoFollowerHearsTheLeader() {
+    new Simulation(800451, directory).runSimulation();
+  }
+
   @SeededTest(seedCount = 20)
   void keepsPromisesWithStripedCheckpoints(long seed) {
     new Simulation(seed, directory).runWithStripes();

@@ -1,9 +1,13 @@
 package io.weir.coordinator.handover;
 
+import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedLog;
+import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Scheduler;
+import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.StallMeter;
 import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.format.WireFormat;
@@ -59,8 +63,13 @@ public final class LeaderHandover {
    * From the leader to each follower.
    *
    * @param blockedRegions those whose recovery waits for a log that it does not reach
+   * @param unreachableRoots the roots of running regions with which it cannot exchange messages
    */
-  record Report(boolean reachesStore, int workerCount, List<JobSpec> blockedRegions)
+  record Report(
+      boolean reachesStore,
+      int workerCount,
+      List<JobSpec> blockedRegions,
+      List<NodeAddress> unreachableRoots)
       implements Message {}
 
   /** From a leader that runs less than a third of the time to each follower. */
@@ -90,6 +99,7 @@ public final class LeaderHandover {
   private final Scheduler scheduler;
   private final Network network;
   private final ReplicatedLog log;
+  private final ReplicatedState state;
   private final JobStore store;
   private final LogProber logProber;
   private final WorkerTable workers;
@@ -115,6 +125,7 @@ public final class LeaderHandover {
       Scheduler scheduler,
       Network network,
       ReplicatedLog log,
+      ReplicatedState state,
       JobStore store,
       LogProber logProber,
       WorkerTable workers,
@@ -122,6 +133,7 @@ public final class LeaderHandover {
     this.scheduler = scheduler;
     this.network = network;
     this.log = log;
+    this.state = state;
     this.store = store;
     this.logProber = logProber;
     this.workers = workers;
@@ -155,9 +167,32 @@ public final class LeaderHandover {
       nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
       probeStore(() -> storeReachedMillis = workers.getMillis());
       blockedRegions = logProber.probeAllLogs();
-      var report = new Report(reachesStore(), workers.countReachable(), blockedRegions);
+      var report =
+          new Report(
+              reachesStore(), workers.countReachable(), blockedRegions, listUnreachableRoots());
       log.listPeers().forEach(peer -> sendMessage(peer, report));
     }
+  }
+
+  /** Their regions commit nothing, and restart unless another replica takes over first. */
+  private List<NodeAddress> listUnreachableRoots() {
+    return state.listRegions().stream()
+        .filter(region -> !region.fenced())
+        .map(ReplicatedState.Region::record)
+        .filter(record -> record.state() == RegionRecord.State.RUNNING)
+        .map(record -> record.deployment().placement().workers().getFirst())
+        .filter(root -> !workers.isConnected(root))
+        .distinct()
+        .toList();
+  }
+
+  /** Probes the link to {@code root}, whose silence shows sooner than {@link #MIN_OFFER_MILLIS}. */
+  private boolean reachesRoot(NodeAddress root) {
+    if (!workers.isConnected(root)) {
+      return false;
+    }
+    new WorkerLinks(network).sendMessage(root, new ControlMessage.ProbeLink().encodeMessage());
+    return true;
   }
 
   private boolean isStarvedLeader() {
@@ -211,7 +246,9 @@ public final class LeaderHandover {
     if (!report.reachesStore()) {
       log.listPeers().forEach(peer -> sendMessage(peer, new VoteQuery()));
     }
-    if (!report.reachesStore() || workerCount > 2 * report.workerCount()) {
+    if (!report.reachesStore()
+        || workerCount > 2 * report.workerCount()
+        || report.unreachableRoots().stream().anyMatch(this::reachesRoot)) {
       sendOffer(leader);
     } else {
       report
@@ -244,11 +281,12 @@ public final class LeaderHandover {
         && nowMillis >= nextHandoverMillis) {
       nextHandoverMillis = nowMillis + HANDOVER_INTERVAL_MILLIS;
       LOGGER.warn(
-          "replica={} takes over, since this leader has reachesStore={}, workerCount={} and blockedRegionIds={}",
+          "replica={} takes over, since this leader has reachesStore={}, workerCount={}, blockedRegionIds={} and unreachableRootIds={}",
           replicaId,
           reachesStore(),
           workers.countReachable(),
-          blockedRegions.stream().map(JobSpec::id).toList());
+          blockedRegions.stream().map(JobSpec::id).toList(),
+          listUnreachableRoots().stream().map(NodeAddress::id).toList());
       log.transferLeadership(replicaId);
     }
   }

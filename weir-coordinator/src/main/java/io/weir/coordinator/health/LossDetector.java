@@ -160,9 +160,13 @@ public final class LossDetector {
       }
     }
     boolean cutOff = 2L * workers.countReachable() < workers.countResponsive();
+    long unreachableTimeoutMillis =
+        workers.scaleTimeout(cutOff ? MAX_ROOT_SILENCE_MILLIS : ROOT_SILENCE_MILLIS);
+    // A new leader may have probed the root as a follower, but has yet to try the other workers.
     Worker unreachable =
-        findUnreachableMember(
-            workers.scaleTimeout(cutOff ? MAX_ROOT_SILENCE_MILLIS : ROOT_SILENCE_MILLIS));
+        attemptMillis < ROOT_SILENCE_MILLIS
+            ? null
+            : findUnreachableMember(unreachableTimeoutMillis);
     if (unreachable != null && !workers.listAvailable().isEmpty()) {
       workers.quarantineWorker(unreachable);
       return new Loss(describeUnreachable(unreachable), true);

@@ -221,6 +221,13 @@ public final class WorkerTable {
                 - Math.max(worker.unreachableSinceMillis, worker.responsiveSinceMillis));
   }
 
+  /** Returns true if a worker's heartbeats arrive, and no link to it is silent or refused. */
+  public boolean isConnected(NodeAddress address) {
+    return workers.get(address) instanceof Worker worker
+        && isResponsive(worker)
+        && worker.unreachableUntilMillis <= getMillis();
+  }
+
   /** Counts the workers with which this replica can exchange messages. */
   public int countReachable() {
     return (int)

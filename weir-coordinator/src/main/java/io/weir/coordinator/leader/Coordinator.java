@@ -58,6 +58,7 @@ public final class Coordinator {
             services.scheduler(),
             services.network(),
             services.log(),
+            services.state(),
             services.store(),
             logProber,
             workers,

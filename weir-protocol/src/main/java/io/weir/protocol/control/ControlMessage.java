@@ -138,6 +138,11 @@ public sealed interface ControlMessage {
 
   record CrashRecorded() implements ControlMessage {}
 
+  /**
+   * Has no effect on a worker. A link connects, and reports silence, only once it has a message.
+   */
+  record ProbeLink() implements ControlMessage {}
+
   /** One attempt on the sending worker. */
   record AttemptStatus(
       String jobId,

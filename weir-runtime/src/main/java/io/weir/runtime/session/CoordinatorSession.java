@@ -290,7 +290,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       case ControlMessage.RequestKeepalives(String regionId) -> keepalives.handleRequest(regionId);
       case ControlMessage.ProbeStore _ -> probeStore(sender);
       case ControlMessage.ProbeLargeWrite(long sizeBytes) -> probeLargeWrite(sender, sizeBytes);
-      case ControlMessage.CrashRecorded _ -> {}
+      case ControlMessage.CrashRecorded _, ControlMessage.ProbeLink _ -> {}
       case ControlMessage.Heartbeat _,
           ControlMessage.Keepalive _,
           ControlMessage.Proposal _,

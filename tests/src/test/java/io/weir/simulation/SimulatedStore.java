@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,9 @@ final class SimulatedStore implements ObjectStore {
   Predicate<String> listingErrorFilter = _ -> false;
 
   int stripeBytes = ObjectStore.super.getStripeBytes();
+
+  /** False for tests that damage checkpoint objects themselves. */
+  boolean reportsReplacements;
 
   /** Receives the name of each object before {@link #putObject} writes it. */
   Consumer<String> writeListener = _ -> {};
@@ -101,8 +105,13 @@ final class SimulatedStore implements ObjectStore {
     content.writeTo(Channels.newChannel(bytes));
     applyWrite(
         () -> {
-          objects.put(name, bytes.toByteArray());
+          byte[] previous = objects.put(name, bytes.toByteArray());
           if (isCheckpointObject(name)) {
+            if (reportsReplacements
+                && previous != null
+                && !Arrays.equals(previous, objects.get(name))) {
+              queue.reportViolation("P6: object=" + name + " is replaced with other bytes");
+            }
             commits.getOwner(name).recordWrite(StoreLayout.parseCheckpointId(name));
           }
         });

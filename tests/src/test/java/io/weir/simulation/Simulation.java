@@ -52,6 +52,7 @@ final class Simulation {
     this.queue = new EventQueue(seed);
     this.cluster = new SimulatedCluster(queue, directory, jobFactory, hasZones);
     this.faults = new FaultSchedule(queue, cluster);
+    cluster.store.reportsReplacements = true;
   }
 
   /** Returns the number of events, which is the same for every run of a seed. */

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects that several workers share, and repeated writes. */
 final class CheckpointWriteTest {
@@ -110,17 +111,25 @@ final class CheckpointWriteTest {
     assertThatThrownBy(blobs.getLast()::readBytes).hasMessageContaining("is corrupt");
   }
 
-  @Test
-  void repeatsTheBytesOfAFailedWriteAfterAnAbandonedOneHasEnded() throws IOException {
+  /** The other attempt is an abandoned one, or a successor that may have restored the object. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void repeatsTheBytesOfAFailedWriteAfterAnotherAttemptsWrite(long otherCheckpointId)
+      throws IOException {
     JobStorage storage = openStorage();
     Blob shared = createBlob(storage, "shared");
     List<TaskSnapshot> snapshots = createSnapshots(0, shared, createBlob(storage, "new"));
     byte[] expected = storage.createPart(2, 0, snapshots).toBytes();
+    CheckpointOverflow overflow =
+        storage.planOverflow(
+            2,
+            snapshots,
+            new CheckpointOverflow.Limits(index -> index + 1, Long.MAX_VALUE, 1 << 20));
     failing = true;
-    assertThatIOException().isThrownBy(() -> storage.writeCheckpoint(2, 0, snapshots));
+    assertThatIOException().isThrownBy(() -> overflow.writeCheckpoint(0));
     failing = false;
-    storage.writeCheckpoint(1, 0, createSnapshots(0, shared));
-    storage.writeCheckpoint(2, 0, snapshots);
+    storage.writeCheckpoint(otherCheckpointId, 0, createSnapshots(0, shared));
+    overflow.writeCheckpoint(0);
     assertThat(store.readObject(StoreLayout.getCheckpointObject(JOB_ID, 2, 0))).isEqualTo(expected);
   }
 

@@ -224,7 +224,7 @@ final class CheckpointWriter {
       long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow overflow)
       throws IOException {
     verifier.verifySnapshots(checkpointId, snapshots);
-    return overflow.writeStripes() + storage.writeCheckpoint(checkpointId, objectIndex, snapshots);
+    return overflow.writeCheckpoint(objectIndex);
   }
 
   private CheckpointOverflow planOverflow(

@@ -112,10 +112,10 @@ public final class CheckpointLogWriter {
   }
 
   /**
-   * Like {@link JobStorage#writeCheckpoint}, and may be retried likewise. It blocks while it reads
-   * the blobs, and the result completes with the written bytes once the checkpoint is durable. An
-   * attempt's first object goes to the store, so a late write of an earlier attempt changes no
-   * location.
+   * Like {@link CheckpointOverflow#writeCheckpoint}, and may be retried likewise. It blocks while
+   * it reads the blobs, and the result completes with the written bytes once the checkpoint is
+   * durable. An attempt's first object goes to the store, so a late write of an earlier attempt
+   * changes no location.
    */
   public CompletableFuture<Long> writeCheckpoint(Request request) throws IOException {
     long checkpointId = request.checkpointId();
@@ -126,9 +126,7 @@ public final class CheckpointLogWriter {
         return appendObject(request, object);
       }
     }
-    long sizeBytes =
-        request.overflow().writeStripes()
-            + storage.writeCheckpoint(checkpointId, objectIndex, request.snapshots());
+    long sizeBytes = request.overflow().writeCheckpoint(objectIndex);
     finishInStore(request);
     return CompletableFuture.completedFuture(sizeBytes);
   }

@@ -10,6 +10,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.codec.Codecs;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.state.Blob;
 import io.weir.state.CheckpointPart;
 import io.weir.state.KeyedSnapshot;
@@ -251,6 +252,13 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
   @Override
   public void markStored(long displacementBytes) {
     newBlobs.forEach((blob, location) -> blob.markStored(location.moveBy(displacementBytes)));
+  }
+
+  /** Writes the object, gives its new blobs their locations, and returns its size in bytes. */
+  long storeObject(ObjectStore store, String jobId) throws IOException {
+    store.putObject(StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex), this);
+    markStored(0);
+    return getSizeBytes();
   }
 
   static void writeHeader(long indexOffset, byte[] index, WritableByteChannel channel)

@@ -2,7 +2,6 @@ package io.weir.state.checkpoint;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Scheduler;
-import io.weir.protocol.job.StoreLayout;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.cache.BlockingTasks;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one worker's new blobs ahead of the checkpoint object that refers to them, if they are too
@@ -48,9 +48,11 @@ public final class CheckpointOverflow {
   private final Scheduler scheduler;
   private final String jobId;
   private final long checkpointId;
+  private final List<TaskSnapshot> snapshots;
   private final int threadCount;
   private final Queue<Stripe> unwrittenStripes = new ConcurrentLinkedQueue<>();
   private final AtomicLong writtenBytes = new AtomicLong();
+  private @Nullable CheckpointObject checkpointObject;
 
   CheckpointOverflow(
       ObjectStore store,
@@ -63,6 +65,7 @@ public final class CheckpointOverflow {
     this.scheduler = scheduler;
     this.jobId = jobId;
     this.checkpointId = checkpointId;
+    this.snapshots = snapshots;
     List<StoredBlob> blobs =
         snapshots.stream()
             .flatMap(TaskSnapshot::streamAllBlobs)
@@ -102,6 +105,19 @@ public final class CheckpointOverflow {
     return writtenBytes.get();
   }
 
+  /**
+   * Like {@link #writeStripes}, followed by the checkpoint object. A retry writes the same object:
+   * a new one would omit the blobs that another attempt has stored meanwhile, and could replace the
+   * object that a recovery has read.
+   */
+  public long writeCheckpoint(int objectIndex) throws IOException {
+    long stripeBytes = writeStripes();
+    if (checkpointObject == null) {
+      checkpointObject = new CheckpointObject(checkpointId, objectIndex, snapshots);
+    }
+    return stripeBytes + checkpointObject.storeObject(store, jobId);
+  }
+
   private void assignStripes(
       List<StoredBlob> blobs, long stripeBytes, IntUnaryOperator objectIndexes) {
     var stripeBlobs = new ArrayList<StoredBlob>();
@@ -132,10 +148,7 @@ public final class CheckpointOverflow {
   private void writeStripe(Stripe stripe) throws IOException {
     try {
       var object = CheckpointObject.createStripe(checkpointId, stripe.objectIndex, stripe.blobs);
-      store.putObject(
-          StoreLayout.getCheckpointObject(jobId, checkpointId, stripe.objectIndex), object);
-      object.markStored(0);
-      writtenBytes.addAndGet(object.getSizeBytes());
+      writtenBytes.addAndGet(object.storeObject(store, jobId));
     } catch (UncheckedIOException exception) {
       throw new IOException(exception.getMessage(), exception);
     }

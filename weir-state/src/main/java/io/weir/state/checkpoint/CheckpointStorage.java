@@ -26,8 +26,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -50,13 +48,6 @@ public final class CheckpointStorage implements JobStorage {
 
   /** A collection holds a hash of every state file, and can outlast several attempts. */
   private final Object collectionLock = new Object();
-
-  /**
-   * By checkpoint id. A retry writes the same bytes, since the failed write may still take effect.
-   * Built anew, the object would lack the blobs that an abandoned attempt has stored meanwhile.
-   */
-  private final NavigableMap<Long, CheckpointObject> unconfirmedObjects =
-      new ConcurrentSkipListMap<>();
 
   private volatile boolean usesCheckpointLog;
 
@@ -108,13 +99,7 @@ public final class CheckpointStorage implements JobStorage {
   @Override
   public long writeCheckpoint(long checkpointId, int objectIndex, List<TaskSnapshot> snapshots)
       throws IOException {
-    CheckpointObject object =
-        unconfirmedObjects.computeIfAbsent(
-            checkpointId, _ -> new CheckpointObject(checkpointId, objectIndex, snapshots));
-    store.putObject(StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex), object);
-    object.markStored(0);
-    unconfirmedObjects.headMap(checkpointId, true).clear();
-    return object.getSizeBytes();
+    return new CheckpointObject(checkpointId, objectIndex, snapshots).storeObject(store, jobId);
   }
 
   @Override

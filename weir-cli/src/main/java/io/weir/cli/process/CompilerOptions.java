@@ -79,6 +79,11 @@ final class CompilerOptions {
   private static final List<String> LARGE_METHODS =
       List.of(
           "codec.GeneratedEncodedValueMerger*::mergeEncoded",
+          "runtime.operator.join.VersionTable::findInHistory",
+          "runtime.operator.join.VersionTable::getHistory",
+          "runtime.operator.join.VersionHistory::getSegment",
+          "runtime.channel.OutputChannel::sendFrames",
+          "runtime.channel.FrameCompressor::*codeFrame",
           "codec.json.GeneratedEncoder*::encodeValue",
           "connector.kafka.client.BatchWriter::addRecord",
           "runtime.edge.SinkEdge::writeRecord",

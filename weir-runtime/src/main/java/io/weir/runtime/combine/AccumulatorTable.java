@@ -26,6 +26,7 @@ final class AccumulatorTable {
 
   private final Codec<Object> codec;
   private final EncodedMerger merger;
+  private final ByteReader encoded = new ByteReader();
   private ByteWriter entries = new ByteWriter();
   private ByteWriter merged = new ByteWriter();
 
@@ -77,8 +78,9 @@ final class AccumulatorTable {
   /**
    * Merges {@code accumulator} into the entry of the pane and the key. {@code candidateStart} is
    * -1, or a result of {@link #findCandidates} since the last drain. The table is not exhausted.
+   * Returns false if there is no such entry.
    */
-  void addAccumulator(
+  boolean mergeAccumulator(
       int hash,
       int candidateStart,
       long paneStart,
@@ -90,8 +92,7 @@ final class AccumulatorTable {
             ? candidateStart
             : slots.getValue(findSlot(hash, paneStart, keys, keyIndex));
     if (start < 0) {
-      insertEntry(hash, paneStart, keys.getKey(keyIndex), accumulator);
-      return;
+      return false;
     }
     byte[] array = entries.getArray();
     int valueStart = start + KEY + Bytes.getInt(array, start + KEY_LENGTH);
@@ -102,6 +103,24 @@ final class AccumulatorTable {
       Bytes.putInt(array, start + VALUE_LENGTH, ~valueLength);
       appendEntry(paneStart, keys.getKey(keyIndex));
     }
+    return true;
+  }
+
+  /** Adds the entry that {@link #mergeAccumulator} has not found. */
+  void insertEntry(int hash, long paneStart, StateKey key, Object accumulator) {
+    var _ = encodeAccumulator(accumulator);
+    slots.addValue(hash, entries.getPosition());
+    appendEntry(paneStart, key);
+    if (++entryCount > slots.getSlotCount() / 8 * 3) {
+      growSlots();
+    }
+  }
+
+  /** Returns {@code accumulator} in the form of an entry's value, valid until the next call. */
+  ByteReader encodeAccumulator(Object accumulator) {
+    merged.setPosition(0);
+    codec.writeValue(accumulator, merged);
+    return encoded.wrapRange(merged.getArray(), 0, merged.getPosition());
   }
 
   int getEntryCount() {
@@ -144,6 +163,7 @@ final class AccumulatorTable {
     if (!recycled.equals(merged)) {
       // A large accumulator can have grown the array beyond the table's budget.
       merged = recycled;
+      encoded.wrapRange(merged.getArray(), 0, 0);
       entries = new ByteWriter();
     }
     entries.setPosition(0);
@@ -165,16 +185,6 @@ final class AccumulatorTable {
       slot = slots.findNextSlot(hash, slot);
     }
     return slot;
-  }
-
-  private void insertEntry(int hash, long paneStart, StateKey key, Object accumulator) {
-    merged.setPosition(0);
-    codec.writeValue(accumulator, merged);
-    slots.addValue(hash, entries.getPosition());
-    appendEntry(paneStart, key);
-    if (++entryCount > slots.getSlotCount() / 8 * 3) {
-      growSlots();
-    }
   }
 
   /** Appends an entry whose value is in {@code merged}. */

@@ -16,6 +16,7 @@ import java.util.Arrays;
 /**
  * Merges the accumulators of one key and pane before they cross a shuffle, for as long as keys
  * repeat. It is emptied before the watermark closes a pane that it holds, so it delays no output.
+ * A full combiner keeps its entries while most records hit them, and passes the others on.
  */
 public final class Combiner {
 
@@ -27,6 +28,12 @@ public final class Combiner {
 
   /** A smaller table does not delay a checkpoint's write. */
   private static final int SMALL_TABLE_BYTES = 256 * 1024;
+
+  /** New entries leave this fraction of the budget to accumulators that grow. */
+  private static final int RESERVE_DIVISOR = 16;
+
+  /** A full table is emptied once its misses exceed its hits by this number. */
+  private static final int MAX_EXCESS_MISS_COUNT = 1024;
 
   /** Receives a combined accumulator. Its arguments are valid during the call. */
   public interface Output {
@@ -54,8 +61,14 @@ public final class Combiner {
 
   private long minPaneStart = Long.MAX_VALUE;
 
-  /** The records since the last snapshot or flush. */
+  /** The records since the last snapshot. */
   private long intervalRecordCount;
+
+  /** The misses minus the hits of the full table, which never falls below 0. */
+  private int excessMissCount;
+
+  /** True if a flush since the last snapshot has decided whether to combine. */
+  private boolean hasDecided;
 
   private boolean combining = true;
 
@@ -90,7 +103,7 @@ public final class Combiner {
     return repetition.estimateKeyCount() * TYPICAL_ENTRY_BYTES > maxBytes;
   }
 
-  /** Takes the current record's key and accumulator. Returns true if the combiner is full. */
+  /** Takes the current record's key and accumulator. Returns true if a flush is due. */
   public boolean addAccumulator(Object key, Object accumulator) {
     intervalRecordCount++;
     int index = keys.getCount();
@@ -102,16 +115,14 @@ public final class Combiner {
       return false;
     }
     mergeBatch();
-    return table.getSizeBytes() > maxBytes;
+    return table.getSizeBytes() > maxBytes || excessMissCount > MAX_EXCESS_MISS_COUNT;
   }
 
   /** Writes all held accumulators, and decides whether to combine the next records. */
   public void flushAccumulators() {
-    mergeBatch();
-    table.drainEntries(output);
-    minPaneStart = Long.MAX_VALUE;
-    intervalRecordCount = 0;
+    drainTable();
     combining = repetition.finishSample();
+    hasDecided = true;
   }
 
   /**
@@ -121,16 +132,20 @@ public final class Combiner {
    */
   public void prepareSnapshot(long watermark) {
     mergeBatch();
-    if (table.getEntryCount() > 0
-        && table.getSizeBytes() <= maxBytes
-        && 2 * intervalRecordCount >= table.getEntryCount()
-        && table.getEntries().getPosition()
-            <= Math.max(SMALL_TABLE_BYTES, STORED_BYTES_PER_RECORD * intervalRecordCount)
-        && !holdsClosedPane(watermark)) {
-      var _ = repetition.finishSample();
-    } else {
-      flushAccumulators();
+    boolean keepsEntries =
+        table.getEntryCount() > 0
+            && !isFull()
+            && 2 * intervalRecordCount >= table.getEntryCount()
+            && table.getEntries().getPosition()
+                <= Math.max(SMALL_TABLE_BYTES, STORED_BYTES_PER_RECORD * intervalRecordCount)
+            && !holdsClosedPane(watermark);
+    if (!keepsEntries) {
+      drainTable();
+      // The records since a flush may be too few to repeat their keys.
+      boolean repetitive = repetition.finishSample();
+      combining = repetitive || (hasDecided && combining);
     }
+    hasDecided = false;
     intervalRecordCount = 0;
   }
 
@@ -158,6 +173,17 @@ public final class Combiner {
     }
   }
 
+  private boolean isFull() {
+    return table.getSizeBytes() > maxBytes - maxBytes / RESERVE_DIVISOR;
+  }
+
+  private void drainTable() {
+    mergeBatch();
+    table.drainEntries(output);
+    minPaneStart = Long.MAX_VALUE;
+    excessMissCount = 0;
+  }
+
   private void mergeBatch() {
     int count = keys.getCount();
     int[] keyHashes = keys.packKeys();
@@ -167,6 +193,8 @@ public final class Combiner {
       minPaneStart = Math.min(minPaneStart, paneStarts[index]);
     }
     table.findCandidates(hashes, count, candidateStarts);
+    boolean full = isFull();
+    int missCount = 0;
     int index = 0;
     try {
       for (; index < count; index++) {
@@ -174,13 +202,19 @@ public final class Combiner {
           table.drainEntries(output);
           Arrays.fill(candidateStarts, -1);
         }
-        table.addAccumulator(
-            hashes[index],
-            candidateStarts[index],
-            paneStarts[index],
-            keys,
-            index,
-            accumulators[index]);
+        long paneStart = paneStarts[index];
+        Object accumulator = accumulators[index];
+        if (table.mergeAccumulator(
+            hashes[index], candidateStarts[index], paneStart, keys, index, accumulator)) {
+          continue;
+        }
+        if (full) {
+          missCount++;
+          output.writeAccumulator(
+              paneStart, keys.getKey(index), table.encodeAccumulator(accumulator));
+        } else {
+          table.insertEntry(hashes[index], paneStart, keys.getKey(index), accumulator);
+        }
       }
     } catch (RuntimeException failure) {
       // The failure report names the position of the current record.
@@ -188,6 +222,7 @@ public final class Combiner {
       record.offset = offsets[index];
       throw failure;
     }
+    excessMissCount = Math.max(0, excessMissCount + 2 * missCount - count);
     Arrays.fill(accumulators, 0, count, null);
     keys.finishBatch();
   }

@@ -51,7 +51,9 @@ final class AccumulatorTableTest {
         var total =
             new Total(
                 random.nextInt(4) == 0 ? "y".repeat(random.nextInt(3)) : "x", random.nextInt());
-        table.addAccumulator(hashes[index], starts[index], pane, keys, index, total);
+        if (!table.mergeAccumulator(hashes[index], starts[index], pane, keys, index, total)) {
+          table.insertEntry(hashes[index], pane, keys.getKey(index), total);
+        }
         expected.merge(List.of(pane, texts[index]), total, AccumulatorTableTest::mergeTotals);
       }
       keys.finishBatch();

@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Alert delay](alert-delay.md)
 - [Readings per CPU-second](efficiency.md)
 - [Where the replay's time goes](replay-profile.md)
+- [Partition runs, so that a replay's keys repeat](partition-runs.md)
 - [The output of a window close](window-close.md)
 - [The CPU time of a window close](close-cost.md)
 - [Speculative firing](speculative-firing.md)

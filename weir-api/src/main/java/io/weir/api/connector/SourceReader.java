@@ -127,6 +127,13 @@ public interface SourceReader<T> extends AutoCloseable {
   default void requestFairReads() {}
 
   /**
+   * Advises that one partition's backlog may be read up to {@code lead} of log time ahead of the
+   * others. Long runs of one partition repeat its keys, whose records the task then combines before
+   * a shuffle. The lead is zero before the first call.
+   */
+  default void setPartitionLead(Duration lead) {}
+
+  /**
    * Returns the number of offsets between the read position and the end of the log, or 0 if
    * unknown.
    */

@@ -20,6 +20,9 @@ public final class IntervalRule {
   /** A longer backlog needs no request: checkpoints align its sources, and detect its end. */
   private static final long LONG_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** {@link RequestRule} lets a rollback repeat as much work. See journal/partition-runs.md. */
+  private static final long MAX_REPLAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** The least number of checkpoints in a backlog of recent records. */
   private static final int CHECKPOINTS_PER_BACKLOG = 4;
 
@@ -44,6 +47,10 @@ public final class IntervalRule {
   private long markerNanos;
 
   private long minIntervalNanos;
+
+  /** The interval without a request. */
+  private long maxIntervalNanos = MAX_INTERVAL_NANOS;
+
   private boolean longBacklog;
   private SourceLoad lastLoad = SourceLoad.NONE;
   private int caughtUpTaskCount;
@@ -99,7 +106,11 @@ public final class IntervalRule {
       minIntervalNanos =
           Math.max(Math.min(configuredNanos, PAUSE_INTERVAL_NANOS), markerNanos * 3 / 2);
     }
-    longBacklog = load.isReplay() || backlogNanos > LONG_BACKLOG_NANOS;
+    // Until a task requests a checkpoint, the changes of a key in a long replay share one write.
+    boolean longReplay = load.isReplay() && minIntervalNanos >= MAX_BACKLOG_INTERVAL_NANOS;
+    maxIntervalNanos =
+        longReplay ? Math.min(backlogNanos, MAX_REPLAY_INTERVAL_NANOS) : MAX_INTERVAL_NANOS;
+    longBacklog = !longReplay && (load.isReplay() || backlogNanos > LONG_BACKLOG_NANOS);
   }
 
   public void recordStart() {
@@ -120,7 +131,7 @@ public final class IntervalRule {
 
   public long getMaxIntervalNanos() {
     return Math.max(
-        minIntervalNanos, Math.min(MAX_INTERVAL_NANOS, MAX_INTERVAL_PER_AGE * attemptAgeNanos));
+        minIntervalNanos, Math.min(maxIntervalNanos, MAX_INTERVAL_PER_AGE * attemptAgeNanos));
   }
 
   public long getMinIntervalNanos() {

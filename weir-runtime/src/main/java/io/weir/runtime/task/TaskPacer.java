@@ -16,6 +16,7 @@ import io.weir.runtime.pacing.Transfer;
 import io.weir.runtime.pacing.Workload;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Times;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,7 @@ final class TaskPacer {
   private final OperatorChain chain;
   private final RequestRule requestRule;
   private final boolean hasDirectOutput;
+  private final Duration replayPartitionLead;
   private final List<PacedEdge> edges = new ArrayList<>();
 
   private final DutyCycle dutyCycle = new DutyCycle();
@@ -76,6 +78,11 @@ final class TaskPacer {
     chain.outputEdges.forEach(this::addEdge);
     hasDirectOutput =
         chain.source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
+    replayPartitionLead =
+        FetchRule.computePartitionLead(
+            chain.outputEdges.keySet().stream()
+                .map(index -> setup.graph().getEdges().get(index).consumer().operation())
+                .toList());
   }
 
   long getSnapshotId() {
@@ -277,6 +284,7 @@ final class TaskPacer {
             source.findLiveLogTime(),
             scheduler.getEpochMillis());
     replaying = load.replayingTaskCount() > 0;
+    source.setPartitionLead(replaying ? replayPartitionLead : Duration.ZERO);
     return load;
   }
 

@@ -2,8 +2,18 @@ package io.weir.runtime.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.Aggregation;
+import io.weir.api.EventTime;
+import io.weir.api.Job;
+import io.weir.api.SourceStream;
+import io.weir.api.Windows;
+import io.weir.protocol.concurrent.Scheduler;
+import io.weir.runtime.TestTasks;
 import io.weir.runtime.plan.WindowBounds;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,5 +29,43 @@ final class FetchRuleTest {
     rule.recordProgress(0, time);
     assertThat(FetchRule.computeWindowedInterval(rule.getMillisUntilClose()))
         .hasMillis(expectedMillis);
+  }
+
+  @Test
+  void letsAPartitionLeadByHalfOfTheShortestCombinedPane() {
+    Windows minutes = Windows.sliding(Duration.ofMinutes(10), Duration.ofMinutes(2));
+    Windows hours = Windows.tumbling(Duration.ofHours(1));
+    assertThat(computeLead(hours)).hasMinutes(30);
+    assertThat(computeLead(hours, minutes)).hasMinutes(1);
+    assertThat(computeLead(hours, Windows.session(Duration.ofHours(1)))).isZero();
+    assertThat(computeLead()).isZero();
+  }
+
+  /** The source also has an edge to a sink. */
+  private static Duration computeLead(Windows... windowKinds) {
+    Job job =
+        (graph, _) -> {
+          SourceStream<String> texts =
+              graph.readFrom(
+                  "source",
+                  TestTasks.createSource(),
+                  EventTime.withinLogTime(_ -> 0L, Duration.ZERO, Duration.ZERO));
+          texts.getRejects().discard();
+          texts.writeTo("copies", TestTasks.createSink());
+          for (int index = 0; index < windowKinds.length; index++) {
+            texts
+                .keyBy(String.class, text -> text)
+                .window(windowKinds[index])
+                .aggregate(Aggregation.reduce(String.class, String::concat))
+                .<String>process("w" + index, String.class, (_, text, context) -> context.emit(text))
+                .writeTo("sink" + index, TestTasks.createSink());
+          }
+        };
+    Scheduler scheduler = TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", 0L));
+    return FetchRule.computePartitionLead(
+        TestTasks.createSetup(job, 0, null, scheduler, 1 << 20).graph().getEdges().stream()
+            .filter(edge -> edge.sourceVertex() == 0)
+            .map(edge -> edge.consumer().operation())
+            .toList());
   }
 }

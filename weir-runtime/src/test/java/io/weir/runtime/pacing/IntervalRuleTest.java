@@ -69,6 +69,17 @@ final class IntervalRuleTest {
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000000, 2000", "1500, 1500"})
+  void waitsUpToTwoSecondsForARequestInALongReplay(long lag, long expectedMillis) {
+    for (int count = 0; count < 2; count++) {
+      rule.recordCheckpoint(createWorkload(1000, lag, 1000, 1), SECONDS.toNanos(1), 0, 0);
+    }
+    assertThat(rule.hasLongBacklog()).isFalse();
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(700));
+    assertThat(rule.getMaxIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
   @Test
   void findsNoBacklogInAFewRecordsAfterAnIdleInterval() {
     rule.recordCheckpoint(createWorkload(1, 1, 1, 1), SECONDS.toNanos(20), 0, 0);

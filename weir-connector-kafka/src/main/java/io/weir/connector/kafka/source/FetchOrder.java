@@ -1,6 +1,7 @@
 package io.weir.connector.kafka.source;
 
 import io.weir.connector.kafka.client.Route;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the partitions to fetch. A partition waits while it is more than one fetch ahead of
- * another's backlog, because its records would only wait in the job's state. If they would not,
- * {@link FetchShare} orders the partitions instead.
+ * another's backlog, because its records would only wait in the job's state. A {@link
+ * PartitionRun} may lead by more. If the records would not wait, {@link FetchShare} orders the
+ * partitions instead.
  */
 final class FetchOrder {
   /** A backlog whose fetch has had no response for this long holds back no other partition. */
@@ -27,6 +29,7 @@ final class FetchOrder {
   /** The targets whose last request was a scan for transaction markers. */
   private final Set<FetchTarget> scannedTargets = new HashSet<>();
 
+  private final PartitionRun run = new PartitionRun();
   private long maxTime = Long.MAX_VALUE;
   private boolean hasCapacity;
   private int rotation;
@@ -34,6 +37,11 @@ final class FetchOrder {
 
   void requestFairReads() {
     share = new FetchShare();
+  }
+
+  /** Thread-safe. */
+  void setPartitionLead(Duration lead) {
+    run.setMaxLead(lead.toMillis());
   }
 
   /** Returns the part of the queue's {@code maxBytes} below which a fetch starts. Thread-safe. */
@@ -54,7 +62,10 @@ final class FetchOrder {
     if (share instanceof FetchShare fair) {
       fair.recordCapacity(hasCapacity, nowNanos);
     } else {
-      maxTime = computeMaxTime(readable, nowNanos);
+      List<PartitionCursor> fetchable =
+          readable.stream().filter(cursor -> isFetchable(cursor, nowNanos)).toList();
+      maxTime = fetchable.stream().mapToLong(PartitionCursor::estimateNextTime).min().orElse(Long.MAX_VALUE);
+      run.updateRun(fetchable, nowNanos);
     }
     var selected = new ArrayList<PartitionCursor>();
     for (PartitionCursor cursor : readable) {
@@ -65,7 +76,7 @@ final class FetchOrder {
                   || (hasCapacity
                       && !cursor.paused
                       && !cursor.suspended
-                      && (!isAhead(cursor) || isOverdue(cursor, nowNanos)))
+                      && (!mustWait(cursor) || isOverdue(cursor, nowNanos)))
               : nowNanos - cursor.retryNanos >= 0;
       if (due && !cursor.fetching) {
         selected.add(cursor);
@@ -109,34 +120,28 @@ final class FetchOrder {
     }
     Collections.rotate(selected, rotation++);
     selected.sort(
-        Comparator.comparingLong(cursor -> isAhead(cursor) ? Long.MIN_VALUE : cursor.getTime()));
+        Comparator.comparingLong(cursor -> mustWait(cursor) ? Long.MIN_VALUE : cursor.getTime()));
   }
 
   int getPartitionBytes(PartitionCursor cursor, int maxBytes) {
     if (cursor.isScanning()) {
       return maxBytes;
     }
-    if (isAhead(cursor) || !hasCapacity) {
+    if (mustWait(cursor) || !hasCapacity) {
       return SAMPLE_BYTES;
     }
     return share instanceof FetchShare fair ? Math.min(maxBytes, fair.getShareBytes()) : maxBytes;
   }
 
-  private static long computeMaxTime(List<PartitionCursor> readable, long nowNanos) {
-    long time = Long.MAX_VALUE;
-    for (PartitionCursor cursor : readable) {
-      if (cursor.failure == null
-          && !cursor.paused
-          && !cursor.suspended
-          && !(cursor.fetching && isLate(cursor, nowNanos))) {
-        time = Math.min(time, cursor.estimateNextTime());
-      }
-    }
-    return time;
+  private static boolean isFetchable(PartitionCursor cursor, long nowNanos) {
+    return cursor.failure == null
+        && !cursor.paused
+        && !cursor.suspended
+        && !(cursor.fetching && isLate(cursor, nowNanos));
   }
 
-  private boolean isAhead(PartitionCursor cursor) {
-    return cursor.getTime() > maxTime;
+  private boolean mustWait(PartitionCursor cursor) {
+    return run.isWaiting(cursor) || (cursor.getTime() > maxTime && !run.isReading(cursor));
   }
 
   private static boolean isOverdue(PartitionCursor cursor, long nowNanos) {

@@ -195,6 +195,11 @@ public final class KafkaReader<T> implements SourceReader<T> {
   }
 
   @Override
+  public void setPartitionLead(Duration lead) {
+    fetcher.setPartitionLead(lead);
+  }
+
+  @Override
   public void requestFairReads() {
     fetcher.requestFairReads();
   }

@@ -186,6 +186,10 @@ public final class TopicFetcher {
     order.requestFairReads();
   }
 
+  void setPartitionLead(Duration lead) {
+    order.setPartitionLead(lead);
+  }
+
   void setFetchInterval(Duration interval) {
     if (pacer.setFetchInterval(interval)) {
       thread.endWait();

@@ -3,6 +3,7 @@ package io.weir.connector.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.connector.kafka.FakeBroker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,46 @@ final class FetchOrderTest {
     assertThat(selected).containsExactly(ahead, behind);
     assertThat(order.getPartitionBytes(ahead, 1 << 20)).isLessThan(1 << 16);
     assertThat(order.getPartitionBytes(behind, 1 << 20)).isEqualTo(1 << 20);
+  }
+
+  @Test
+  void readsEachBacklogInRunsUpToThePermittedLead() {
+    order.setPartitionLead(Duration.ofSeconds(3));
+    List<PartitionCursor> cursors = List.of(behind, createBacklog(1, 1000), createBacklog(2, 1000));
+    var partitions = new StringBuilder();
+    for (int fetch = 0; fetch < 15; fetch++) {
+      List<PartitionCursor> selected = order.selectCursors(cursors, true, 0);
+      assertThat(selected).hasSize(1);
+      assertThat(order.getPartitionBytes(selected.getFirst(), 1 << 20)).isEqualTo(1 << 20);
+      partitions.append(selected.getFirst().partition);
+      acceptBatch(selected.getFirst(), selected.getFirst().getTime() + 1000);
+    }
+    assertThat(partitions).hasToString("000111222222000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timeout", "pause", "suspension", "failure", "silence", "end", "no lead"})
+  void endsARunThatWouldHoldBackTheOtherPartitions(String cause) {
+    order.setPartitionLead(Duration.ofHours(1));
+    PartitionCursor other = createBacklog(1, 2000);
+    List<PartitionCursor> cursors = List.of(behind, other);
+    assertThat(order.selectCursors(cursors, true, 0)).containsExactly(behind);
+    acceptBatch(behind, 60_000);
+    long nowNanos = PartitionRun.MAX_RUN_NANOS - 1;
+    assertThat(order.selectCursors(cursors, true, nowNanos)).containsExactly(behind);
+
+    switch (cause) {
+      case "timeout" -> nowNanos++;
+      case "pause" -> behind.paused = true;
+      case "suspension" -> behind.suspended = true;
+      case "failure" -> behind.failure = "no leader";
+      case "silence" -> behind.fetching = true;
+      case "end" -> behind.unfetchedCount = 0;
+      default -> order.setPartitionLead(Duration.ZERO);
+    }
+
+    assertThat(order.selectCursors(cursors, true, nowNanos)).contains(other);
+    assertThat(order.getPartitionBytes(other, 1 << 20)).isEqualTo(1 << 20);
   }
 
   @Test
@@ -84,11 +125,15 @@ final class FetchOrderTest {
   private static PartitionCursor createBacklog(int partition, long timestamp) {
     var cursor = new PartitionCursor(partition, 0, PartitionIdentity.UNKNOWN);
     cursor.validation = PartitionCursor.Validation.DONE;
+    acceptBatch(cursor, timestamp);
+    cursor.requestNanos = 0;
+    return cursor;
+  }
+
+  private static void acceptBatch(PartitionCursor cursor, long timestamp) {
     cursor.acceptData(
         new FetchResponseData.PartitionData()
             .setLastStableOffset(100)
-            .setRecords(FakeBroker.createBatch(0, timestamp)));
-    cursor.requestNanos = 0;
-    return cursor;
+            .setRecords(FakeBroker.createBatch(cursor.offset, timestamp)));
   }
 }

@@ -28,6 +28,11 @@ final class BacklogAlignment {
   /** Ends a pause when checkpoints, which deliver the limits, have stopped. */
   private static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Lookups need the versions beyond their limit only after this many further intervals. */
+  private static final int LOOKUP_SLACK_INTERVAL_COUNT = 2;
+
+  private static final long MAX_LOOKUP_SLACK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final SourceAlignment rule;
   private final Scheduler scheduler;
   private final Runnable wakeUp;
@@ -40,7 +45,13 @@ final class BacklogAlignment {
   private long progressNanos;
   private long reportedLimit = Times.END;
   private long limit = Times.END;
+
+  /** {@code limit} without the lookups of this source's versions. */
+  private long awaitedLimit = Times.END;
+
   private long limitNanos;
+  private long lookupSlackNanos;
+  private long partitionLeadMillis;
   private boolean paused;
   private boolean pausedSinceReport;
 
@@ -55,6 +66,7 @@ final class BacklogAlignment {
     this.scheduler = scheduler;
     this.wakeUp = wakeUp;
     progressNanos = scheduler.getNanoTime();
+    limitNanos = progressNanos;
     caughtUpNanos = progressNanos - MIN_BACKLOG_NANOS;
   }
 
@@ -99,8 +111,10 @@ final class BacklogAlignment {
         backlogTime != Times.END
             && nowNanos - caughtUpNanos >= MIN_BACKLOG_NANOS
             && nowNanos - progressNanos <= PROGRESS_TIMEOUT_NANOS;
-    reportedLimit =
-        hasBacklog && hasMeasuredRate ? addLead(backlogTime, progressMillis) : Times.END;
+    // Runs of single partitions advance the backlog time in steps, which must pause no other task.
+    long runTime =
+        Math.max(backlogTime, Math.min(maxTime, Times.addMillis(backlogTime, partitionLeadMillis)));
+    reportedLimit = hasBacklog && hasMeasuredRate ? addLead(runTime, progressMillis) : Times.END;
     if (rule.awaitedIds().isEmpty()) {
       // A source that awaits none feeds no operator in which another source could await it.
       return BacklogLimits.NONE;
@@ -110,19 +124,40 @@ final class BacklogAlignment {
     return new BacklogLimits(Map.of(rule.sourceId(), new Limit(reportedLimit, fastestTime)));
   }
 
+  /** Takes the log time by which the reader may let one partition lead the others. */
+  void setPartitionLead(long leadMillis) {
+    partitionLeadMillis = leadMillis;
+  }
+
   /** Takes the merged result of the latest {@link #reportLimit} of all tasks. */
   void applyLimits(BacklogLimits limits) {
     Limit lookups =
         rule.lookupIds().stream().map(limits::getLimit).reduce(Limit.NONE, Limit::mergeWith);
-    limit = Math.max(lookups.slowestTime(), lookups.fastestTime());
+    awaitedLimit = Times.END;
     for (String sourceId : rule.awaitedIds()) {
       long slowestTime = limits.getLimit(sourceId).slowestTime();
       if (!sourceId.equals(rule.sourceId()) || slowestTime != reportedLimit) {
-        limit = Math.min(limit, slowestTime);
+        awaitedLimit = Math.min(awaitedLimit, slowestTime);
       }
     }
-    limitNanos = scheduler.getNanoTime();
+    limit = Math.min(awaitedLimit, Math.max(lookups.slowestTime(), lookups.fastestTime()));
+    long nowNanos = scheduler.getNanoTime();
+    lookupSlackNanos =
+        Math.min(MAX_LOOKUP_SLACK_NANOS, LOOKUP_SLACK_INTERVAL_COUNT * (nowNanos - limitNanos));
+    limitNanos = nowNanos;
     paused = false;
+    if (limit < awaitedLimit) {
+      scheduler.scheduleAction(lookupSlackNanos, wakeUp);
+    }
+  }
+
+  /**
+   * Returns true if a pause needs the limits of the next checkpoint now. Versions pause throughout
+   * the replay of their lookups, whose checkpoints they would otherwise hasten without any gain.
+   */
+  boolean needsLimits(long outputTime) {
+    return mustPause(outputTime)
+        && (outputTime > awaitedLimit || scheduler.getNanoTime() - limitNanos >= lookupSlackNanos);
   }
 
   /** Returns true if a task whose partitions have reached {@code outputTime} must not read. */

@@ -204,6 +204,11 @@ final class LimitedReader implements SourceReader<Object> {
   }
 
   @Override
+  public void setPartitionLead(Duration lead) {
+    reader.setPartitionLead(lead);
+  }
+
+  @Override
   public long getLag() {
     return reader.getLag();
   }

@@ -279,7 +279,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     return partitionAwaitsSnapshot
         || (shared != null && shared.needsSnapshot())
         || (sequential != null && sequential.needsSnapshot())
-        || alignment.mustPause(time);
+        || alignment.needsLimits(time);
   }
 
   @Override
@@ -375,6 +375,11 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       sequential.setSharedTime(
           limits.maxTimeBySource().getOrDefault(context.vertex().id(), Times.UNKNOWN));
     }
+  }
+
+  public void setPartitionLead(Duration lead) {
+    alignment.setPartitionLead(lead.toMillis());
+    reader.setPartitionLead(lead);
   }
 
   public void setFetchInterval(Duration interval) {

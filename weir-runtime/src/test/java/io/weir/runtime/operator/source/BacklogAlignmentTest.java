@@ -75,6 +75,40 @@ final class BacklogAlignmentTest {
     assertThat(alignment.mustPause(900_000)).isFalse();
   }
 
+  @Test
+  void addsTheLeadOfItsFastestPartitionUpToThePermittedOne() {
+    alignment.setPartitionLead(150_000);
+    var _ = reportSlowestTime(0, 1);
+    assertThat(alignment.reportLimit(0, 0, 50_000, 2).getLimit("source").slowestTime())
+        .isEqualTo(80_000);
+    assertThat(alignment.reportLimit(0, 0, 900_000, 3).getLimit("source").slowestTime())
+        .isEqualTo(180_000);
+  }
+
+  @Test
+  void needsLimitsAtOnceBehindAnAwaitedSource() {
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(700);
+    alignment.applyLimits(LIMITS);
+    assertThat(alignment.needsLimits(100_000)).isFalse();
+    assertThat(alignment.needsLimits(100_001)).isTrue();
+  }
+
+  @Test
+  void needsLimitsOnlyAfterTwoIntervalsAheadOfItsLookups() {
+    var versions =
+        new BacklogAlignment(
+            new SourceAlignment("versions", Set.of("versions"), Set.of("source")),
+            TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", clock)),
+            () -> {});
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(700);
+    versions.applyLimits(LIMITS);
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(1399);
+    assertThat(versions.mustPause(100_001)).isTrue();
+    assertThat(versions.needsLimits(100_001)).isFalse();
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
+    assertThat(versions.needsLimits(100_001)).isTrue();
+  }
+
   private long reportSlowestTime(long time, long recordCount) {
     return alignment.reportLimit(time, time, time, recordCount).getLimit("source").slowestTime();
   }

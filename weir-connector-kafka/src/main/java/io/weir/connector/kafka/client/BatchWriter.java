@@ -44,21 +44,24 @@ public final class BatchWriter {
   public void addRecord(byte[] array, int offset, int keyLength, int valueLength) {
     int keyBytes = Math.max(0, keyLength);
     // Attributes, timestamp delta and header count take one zero byte each.
-    writeZigzag(
+    int length =
         3
             + ByteUtils.sizeOfVarint(recordCount)
             + ByteUtils.sizeOfVarint(keyLength)
             + keyBytes
             + ByteUtils.sizeOfVarint(valueLength)
-            + valueLength);
-    records.writeByte(0);
-    records.writeByte(0);
-    writeZigzag(recordCount++);
-    writeZigzag(keyLength);
-    records.writeBytes(array, offset, keyBytes);
-    writeZigzag(valueLength);
-    records.writeBytes(array, offset + keyBytes, valueLength);
-    records.writeByte(0);
+            + valueLength;
+    byte[] target = records.reserveBytes(ByteUtils.sizeOfVarint(length) + length);
+    int position = putZigzag(target, records.getPosition(), length);
+    target[position] = 0;
+    target[position + 1] = 0;
+    position = putZigzag(target, position + 2, recordCount++);
+    position = putZigzag(target, position, keyLength);
+    System.arraycopy(array, offset, target, position, keyBytes);
+    position = putZigzag(target, position + keyBytes, valueLength);
+    System.arraycopy(array, offset + keyBytes, target, position, valueLength);
+    target[position + valueLength] = 0;
+    records.setPosition(position + valueLength + 1);
   }
 
   /**
@@ -143,6 +146,18 @@ public final class BatchWriter {
   }
 
   private void writeZigzag(int value) {
-    records.writeVarInt(value << 1 ^ value >> 31);
+    byte[] target = records.reserveBytes(ByteUtils.sizeOfVarint(value));
+    records.setPosition(putZigzag(target, records.getPosition(), value));
+  }
+
+  /** Returns the end of the varint. */
+  private static int putZigzag(byte[] target, int start, int value) {
+    int position = start;
+    int remaining = value << 1 ^ value >> 31;
+    for (; (remaining & ~0x7F) != 0; remaining >>>= 7) {
+      target[position++] = (byte) (remaining | 0x80);
+    }
+    target[position] = (byte) remaining;
+    return position + 1;
   }
 }

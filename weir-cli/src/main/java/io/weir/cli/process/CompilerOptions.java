@@ -75,7 +75,7 @@ final class CompilerOptions {
           "writeAppends",
           "rebuildSlots");
 
-  /** Large methods for one record, which each level of a window close would compile again. */
+  /** Large methods and slow paths, which each level of their callers would compile again. */
   private static final List<String> LARGE_METHODS =
       List.of(
           "codec.GeneratedEncodedValueMerger*::mergeEncoded",
@@ -83,7 +83,8 @@ final class CompilerOptions {
           "runtime.operator.join.VersionTable::getHistory",
           "runtime.operator.join.VersionHistory::getSegment",
           "runtime.channel.OutputChannel::sendFrames",
-          "runtime.channel.FrameCompressor::*codeFrame",
+          "runtime.channel.FrameCompressor::decodeFrame",
+          "runtime.channel.FrameCompressor::encodeFrame",
           "codec.json.GeneratedEncoder*::encodeValue",
           "connector.kafka.client.BatchWriter::addRecord",
           "runtime.edge.SinkEdge::writeRecord",
@@ -105,8 +106,11 @@ final class CompilerOptions {
   static List<String> listOptions() {
     var options = new ArrayList<>(GLOBAL_OPTIONS);
     BURST_CLASS_PREFIXES.forEach(prefix -> options.add(formatScaling(prefix)));
-    Stream.concat(BATCH_METHODS.stream().map(name -> "*::" + name), LARGE_METHODS.stream())
-        .forEach(pattern -> options.add("-XX:CompileCommand=dontinline,io.weir." + pattern));
+    // A class prefix costs a string comparison for each call that the compilers visit.
+    Stream.concat(
+            BATCH_METHODS.stream().map(name -> "*::" + name),
+            LARGE_METHODS.stream().map(name -> "io.weir." + name))
+        .forEach(pattern -> options.add("-XX:CompileCommand=dontinline," + pattern));
     return options;
   }
 

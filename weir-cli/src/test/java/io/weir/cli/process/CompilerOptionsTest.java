@@ -45,7 +45,7 @@ final class CompilerOptionsTest {
   static Stream<String> listMethodPatterns() {
     return CompilerOptions.listOptions().stream()
         .flatMap(option -> Stream.of(option.split(",", -1)))
-        .filter(argument -> argument.startsWith("io.weir."));
+        .filter(argument -> argument.contains("::"));
   }
 
   @ParameterizedTest

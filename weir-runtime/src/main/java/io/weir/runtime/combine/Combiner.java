@@ -15,8 +15,8 @@ import java.util.Arrays;
 
 /**
  * Merges the accumulators of one key and pane before they cross a shuffle, for as long as keys
- * repeat. It is emptied before the watermark closes a pane that it holds, so it delays no output.
- * A full combiner keeps its entries while most records hit them, and passes the others on.
+ * repeat. It is emptied before the watermark closes a pane that it holds, so it delays no output. A
+ * full combiner keeps its entries while most records hit them, and passes the others on.
  */
 public final class Combiner {
 

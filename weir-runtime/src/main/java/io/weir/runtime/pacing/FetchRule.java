@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Chooses the time between the fetches of a source, and the order of its partitions in a replay. */
+/**
+ * Chooses the time between the fetches of a source, and the order of its partitions in a replay.
+ */
 public final class FetchRule {
   /** Output waits for a commit, so further fetches between two would barely reduce its delay. */
   private static final int FETCHES_PER_INTERVAL = 3;

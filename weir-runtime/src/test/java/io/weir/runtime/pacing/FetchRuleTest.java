@@ -57,7 +57,8 @@ final class FetchRuleTest {
                 .keyBy(String.class, text -> text)
                 .window(windowKinds[index])
                 .aggregate(Aggregation.reduce(String.class, String::concat))
-                .<String>process("w" + index, String.class, (_, text, context) -> context.emit(text))
+                .<String>process(
+                    "w" + index, String.class, (_, text, context) -> context.emit(text))
                 .writeTo("sink" + index, TestTasks.createSink());
           }
         };

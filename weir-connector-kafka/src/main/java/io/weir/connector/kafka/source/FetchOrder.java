@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the partitions to fetch. A partition waits while it is more than one fetch ahead of
- * another's backlog, because its records would only wait in the job's state. A {@link
- * PartitionRun} may lead by more. If the records would not wait, {@link FetchShare} orders the
- * partitions instead.
+ * another's backlog, because its records would only wait in the job's state. A {@link PartitionRun}
+ * may lead by more. If the records would not wait, {@link FetchShare} orders the partitions
+ * instead.
  */
 final class FetchOrder {
   /** A backlog whose fetch has had no response for this long holds back no other partition. */
@@ -64,7 +64,11 @@ final class FetchOrder {
     } else {
       List<PartitionCursor> fetchable =
           readable.stream().filter(cursor -> isFetchable(cursor, nowNanos)).toList();
-      maxTime = fetchable.stream().mapToLong(PartitionCursor::estimateNextTime).min().orElse(Long.MAX_VALUE);
+      maxTime =
+          fetchable.stream()
+              .mapToLong(PartitionCursor::estimateNextTime)
+              .min()
+              .orElse(Long.MAX_VALUE);
       run.updateRun(fetchable, nowNanos);
     }
     var selected = new ArrayList<PartitionCursor>();

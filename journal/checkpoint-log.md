@@ -87,6 +87,9 @@ Not solved: keyed state is flushed only to the store, so its deltas accumulate d
 With a store that was silent for 40 s, a pause of the leader for 5 s cost 5,067 ms on four cores, and the output was exact. The election followed 2.6 s after the store's return, and cost 128 ms.
 Meanwhile the replicated log gets no commits, so a truncation of the topic in that time is detected only through the sinks' progress. A single coordinator elects itself again at once, and its adoption waits for the store.
 
+The pause monitor's threshold is now the minimum election timeout, 1.2 s instead of 0.5 s, which delays no candidacy. A host that paused all processes together had caused elections, which failed the commands in progress.
+With a pause of 0.1 to 1.2 s every 1 to 5 s, three coordinators had 5 elections in 60 s before, and none after (one run each, on four busy cores).
+
 ## A zone fails in a storm
 
 On real machines, the topic's leader was in the lost zone. The first read ended when Kafka fenced that broker, the next began 500 ms later, and it took 2.6 s.

@@ -451,16 +451,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     // These apply only if replaceLeader starts no election, or that election fails.
-    RaftServerConfigKeys.Rpc.setTimeoutMin(
-        properties, TimeDuration.valueOf(1200, TimeUnit.MILLISECONDS));
+    TimeDuration minElectionTimeout = TimeDuration.valueOf(1200, TimeUnit.MILLISECONDS);
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, minElectionTimeout);
     RaftServerConfigKeys.Rpc.setTimeoutMax(
         properties, TimeDuration.valueOf(1600, TimeUnit.MILLISECONDS));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
         properties, TimeDuration.valueOf(300, TimeUnit.MILLISECONDS));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
         properties, TimeDuration.valueOf(600, TimeUnit.MILLISECONDS));
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-        properties, TimeDuration.valueOf(500, TimeUnit.MILLISECONDS));
+    // A leader steps down after a pause of this length. It is also the minimum delay of the next
+    // candidacy after a lost majority, so this is the highest value that delays none.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, minElectionTimeout);
     // Ratis otherwise closes a server that has been paused for a minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);

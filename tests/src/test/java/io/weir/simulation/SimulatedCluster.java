@@ -71,7 +71,7 @@ final class SimulatedCluster {
   private final CommitHistory commits;
   private final CreditLedger credits;
   final Map<String, Coordinator.Services> coordinatorServices = new TreeMap<>();
-  private final Map<String, Coordinator> coordinators = new TreeMap<>();
+  final Map<String, Coordinator> coordinators = new TreeMap<>();
   final Map<String, WorkerRuntime> workers = new TreeMap<>();
 
   /** Of each worker's latest process. */

@@ -7,6 +7,7 @@ import io.weir.cli.job.NodeOperations;
 import io.weir.cli.process.LogRotation;
 import io.weir.cli.process.MemoryPlan;
 import io.weir.cli.process.ProcessUmask;
+import io.weir.cli.process.TerminationSignal;
 import io.weir.coordinator.leader.Coordinator;
 import io.weir.coordinator.leader.ReplicaWarmUp;
 import io.weir.coordinator.membership.Membership;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +44,9 @@ import picocli.CommandLine.Option;
 public final class CoordinatorCommand {
   private static final List<String> STORE_DIRECTORIES =
       List.of("coordinator", "jars", "jobs", "savepoints");
+
+  /** Below the time after which {@code cluster stop} kills a node. */
+  private static final long STOP_TIMEOUT_SECONDS = 2;
 
   @Command(
       name = "run",
@@ -103,6 +108,12 @@ public final class CoordinatorCommand {
         .scheduleRound();
     var coordinator =
         new Coordinator(new Coordinator.Services(scheduler, verifiedNetwork, log, state, jobStore));
+    TerminationSignal.runBeforeExit(
+        () ->
+            coordinator
+                .stopLeading()
+                .completeOnTimeout(false, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join());
     network.startNetwork();
     new ApiServer(
             new LeaderControl(options.id, coordinator, log::listReplicas, store, options.store),

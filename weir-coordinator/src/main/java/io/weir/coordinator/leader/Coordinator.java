@@ -7,6 +7,7 @@ import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedLog;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Mailbox;
@@ -42,6 +43,7 @@ public final class Coordinator {
   private final WorkerTable workers;
   private final WorkerLinks links;
   private final LeaderHandover handover;
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private @Nullable LeadershipPeriod period;
   private @Nullable Leader leader;
   private int tickCount;
@@ -122,6 +124,38 @@ public final class Coordinator {
             mailbox);
   }
 
+  /**
+   * Stops this replica's leadership for good, once no region is between the fence of an attempt and
+   * its next record: a successor would have to fail that attempt. Thread-safe.
+   */
+  public CompletableFuture<Boolean> stopLeading() {
+    mailbox.execute(this::stopAfterTransitions);
+    return stopped;
+  }
+
+  private void stopAfterTransitions() {
+    if (hasTransition()) {
+      services
+          .scheduler()
+          .scheduleAction(TICK_NANOS, () -> mailbox.execute(this::stopAfterTransitions));
+      return;
+    }
+    if (period != null) {
+      period.endPeriod("this replica no longer leads, since it is stopping");
+    }
+    stopped.complete(true);
+  }
+
+  private boolean hasTransition() {
+    return period != null
+        && !period.hasEnded()
+        && (period.hasPendingAppend()
+            || services.state().listRegions().stream()
+                .anyMatch(
+                    region ->
+                        region.fenced() && region.record().state() == RegionRecord.State.RUNNING));
+  }
+
   private void handleMessage(NodeAddress sender, ControlMessage message) {
     if (message instanceof ControlMessage.Heartbeat heartbeat) {
       if (workers.recordHeartbeat(sender, heartbeat)) {
@@ -146,6 +180,9 @@ public final class Coordinator {
   }
 
   private void handleTick() {
+    if (stopped.isDone()) {
+      return;
+    }
     long term = services.log().getLeaderTerm();
     handover.handleTick(term != 0);
     boolean reconciling = tickCount++ % TICKS_PER_RECONCILIATION == 0;

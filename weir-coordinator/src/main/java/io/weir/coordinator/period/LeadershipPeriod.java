@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class LeadershipPeriod implements Executor {
   private final ReplicatedLog log;
   private final Mailbox mailbox;
   private final long term;
+  private final AtomicInteger pendingAppendCount = new AtomicInteger();
 
   /** Completes exceptionally when the period ends. */
   private final CompletableFuture<Void> end = new CompletableFuture<>();
@@ -155,6 +157,14 @@ public final class LeadershipPeriod implements Executor {
   }
 
   public CompletableFuture<?> appendEntry(LogEntry entry) {
-    return log.appendEntry(entry);
+    pendingAppendCount.incrementAndGet();
+    CompletableFuture<?> result = log.appendEntry(entry);
+    var _ = result.whenComplete((_, _) -> pendingAppendCount.decrementAndGet());
+    return result;
+  }
+
+  /** Returns true if the replicated state may still lack an entry of this period. */
+  public boolean hasPendingAppend() {
+    return pendingAppendCount.get() > 0;
   }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Removes the secrets among a job's parameters from text that is logged, stored or displayed. */
 public final class SecretMask {
   private static final String MASK = "***";
+  private static final int MAX_ERROR_LENGTH = 16 * 1024;
 
   /** A shorter value would match unrelated text. It is still masked as a parameter. */
   private static final int MIN_SEARCHED_LENGTH = 4;
@@ -112,14 +113,19 @@ public final class SecretMask {
     return maskEmbeddedSecrets(masked, TEXT_SECRETS);
   }
 
+  /** Also truncates the texts. That must follow the masking, which finds only whole secrets. */
   public JobError maskError(JobError error) {
     return new JobError(
-        maskText(error.message()),
-        maskText(error.stackTrace()),
+        truncateText(maskText(error.message())),
+        truncateText(maskText(error.stackTrace())),
         error.operator(),
         error.inputPosition(),
         error.causedByJob(),
         error.refusedRepairId());
+  }
+
+  private static String truncateText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_ERROR_LENGTH));
   }
 
   private static Map<String, String> maskValues(

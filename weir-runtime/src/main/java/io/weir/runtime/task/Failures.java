@@ -8,10 +8,8 @@ import io.weir.runtime.operator.OperatorException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 
-/** Describes exceptions for the coordinator. */
+/** Describes exceptions in full. {@code SecretMask.maskError} shortens them for the coordinator. */
 public final class Failures {
-  private static final int MAX_TEXT_LENGTH = 16 * 1024;
-
   private Failures() {}
 
   /** Describes an exception of the job's own code or connectors. */
@@ -27,14 +25,10 @@ public final class Failures {
     var stackTrace = new StringWriter();
     cause.printStackTrace(new PrintWriter(stackTrace));
     return new JobError(
-        truncateText(cause.toString()),
-        truncateText(stackTrace.toString()),
+        cause.toString(),
+        stackTrace.toString(),
         operatorName,
         inputPosition,
         true);
-  }
-
-  private static String truncateText(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH));
   }
 }

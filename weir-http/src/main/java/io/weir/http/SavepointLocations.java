@@ -13,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Names and opens the stores that hold savepoints. */
@@ -31,17 +31,26 @@ public final class SavepointLocations {
 
   /** Returns the locations of the complete savepoints at or below {@code location}, sorted. */
   public static List<String> listSavepoints(String location) throws IOException {
-    var locations = new TreeSet<String>();
+    var names = new HashSet<String>();
     try (ObjectStore store = ObjectStores.openStore(location)) {
       store.scanObjects(
           "",
           object -> {
-            if (("/" + object.name()).endsWith("/" + Savepoint.JOB_ID)) {
-              locations.add(appendPath(location, object.name().replaceFirst("/?[^/]*$", "")));
+            if (SavepointSeries.isRequiredObject(object.name())) {
+              names.add(object.name());
             }
           });
     }
-    return List.copyOf(locations);
+    return names.stream()
+        .filter(name -> ("/" + name).endsWith("/" + Savepoint.JOB_ID))
+        .map(name -> name.substring(0, name.length() - Savepoint.JOB_ID.length()))
+        .filter(
+            prefix ->
+                !SavepointSeries.isScheduled(normalizePath(location) + prefix)
+                    || SavepointSeries.isComplete(prefix, names))
+        .map(prefix -> appendPath(location, prefix.replaceFirst("/$", "")))
+        .sorted()
+        .toList();
   }
 
   static String appendPath(String location, String path) {

@@ -136,11 +136,10 @@ final class SavepointScheduler {
     }
   }
 
-  /**
-   * Only a success deletes complete savepoints. Another one may lack files, since a deposed
-   * leader's description can arrive after their deletion.
-   */
-  private void writeSavepoint(SavepointSeries series, Status next, int retainedCount) {
+  /** Only a success deletes complete savepoints. */
+  private void writeSavepoint(SavepointSeries series, Status next, int retainedCount)
+      throws IOException {
+    series.writeMarker(next.epochMillis);
     try {
       control.createScheduledSavepoint(next.jobId, Objects.requireNonNull(next.location));
     } catch (RuntimeException exception) {

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.HashSet;
+import java.util.Set;
+import io.weir.api.store.ObjectContent;
+import io.weir.protocol.job.SavepointClaim;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,9 +20,14 @@ import java.util.regex.Pattern;
 /**
  * The scheduled savepoints of one job below a location, each in {@code JOB_ID/scheduled-TIME/}. The
  * location is their only record. Other objects there are never touched. Blocking.
+ *
+ * <p>A deposed leader's description can arrive after its successor has deleted the files. So a
+ * savepoint is complete only with its marker, which is written first and deleted first.
  */
 record SavepointSeries(ObjectStore store, String jobId) {
   private static final String NAME_PREFIX = "scheduled-";
+  private static final List<String> REQUIRED_NAMES =
+      List.of(SavepointClaim.SCHEDULE_MARKER_NAME, Savepoint.JOB_ID);
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
   private static final Pattern OBJECT_NAME =
@@ -35,20 +44,39 @@ record SavepointSeries(ObjectStore store, String jobId) {
     return jobId + "/" + NAME_PREFIX + TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
   }
 
+  /** Returns true if {@code name} is the description or the marker of a savepoint. */
+  static boolean isRequiredObject(String name) {
+    return REQUIRED_NAMES.contains(name.substring(name.lastIndexOf('/') + 1));
+  }
+
+  /** Returns true if {@code names} complete a scheduled savepoint with this {@code prefix}. */
+  static boolean isComplete(String prefix, Set<String> names) {
+    return REQUIRED_NAMES.stream().allMatch(name -> names.contains(prefix + name));
+  }
+
+  void writeMarker(long epochMillis) throws IOException {
+    store.putObject(
+        formatPath(epochMillis) + "/" + SavepointClaim.SCHEDULE_MARKER_NAME,
+        ObjectContent.wrapBytes(new byte[0]));
+  }
+
   /** Returns, by its time in epoch milliseconds, whether each savepoint is complete. */
   NavigableMap<Long, Boolean> listSavepoints() throws IOException {
     var completeByTime = new TreeMap<Long, Boolean>();
+    var requiredNames = new HashSet<String>();
     store.scanObjects(
         jobId + "/",
         object -> {
           Matcher matcher = OBJECT_NAME.matcher(object.name());
           if (matcher.matches() && matcher.group(1).equals(jobId)) {
-            completeByTime.merge(
-                TIME_FORMAT.parse(matcher.group(2), Instant::from).toEpochMilli(),
-                matcher.group(3).equals(Savepoint.JOB_ID),
-                Boolean::logicalOr);
+            completeByTime.put(
+                TIME_FORMAT.parse(matcher.group(2), Instant::from).toEpochMilli(), false);
+            if (isRequiredObject(object.name())) {
+              requiredNames.add(object.name());
+            }
           }
         });
+    completeByTime.replaceAll((millis, _) -> isComplete(formatPath(millis) + "/", requiredNames));
     return completeByTime;
   }
 
@@ -65,9 +93,9 @@ record SavepointSeries(ObjectStore store, String jobId) {
     }
   }
 
-  /** The description goes first, so that an interruption leaves nothing that looks complete. */
+  /** An interruption leaves nothing that looks complete. */
   private void deleteSavepoint(String prefix) throws IOException {
-    store.deleteObjects(List.of(prefix + Savepoint.JOB_ID));
+    store.deleteObjects(REQUIRED_NAMES.stream().map(name -> prefix + name).toList());
     store.deleteObjects(store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.RuntimeParameters;
+import io.weir.protocol.job.SavepointClaim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ class SavepointSchedulerTest {
   void deletesOnlyItsOwnSavepoints() throws IOException {
     for (String path :
         List.of("sample-1/manual", "sample-10/scheduled-20200101T000000.000Z", "other")) {
-      writeSavepoint(directory.resolve(path).toString());
+      writeForeignSavepoint(path);
     }
     List<String> foreignLocations = List.copyOf(completedLocations);
     advanceClock(500);
@@ -62,10 +63,8 @@ class SavepointSchedulerTest {
   @ValueSource(strings = {"kept", "other-job-1"})
   void countsNoSavepointOfASubdirectory(String name) throws IOException {
     advanceClock(150);
-    writeSavepoint(
-        directory.resolve("sample-1/" + name + "/scheduled-20270115T080200.000Z").toString());
-    writeSavepoint(
-        directory.resolve("sample-1/" + name + "/scheduled-20270115T080210.000Z").toString());
+    writeForeignSavepoint("sample-1/" + name + "/scheduled-20270115T080200.000Z");
+    writeForeignSavepoint("sample-1/" + name + "/scheduled-20270115T080210.000Z");
     failing = true;
     advanceClock(100);
     assertThat(listStored()).containsExactlyInAnyOrderElementsOf(completedLocations).hasSize(4);
@@ -91,6 +90,30 @@ class SavepointSchedulerTest {
     failing = false;
     advanceClock(60);
     assertThat(listStored()).containsExactly(completedLocations.getLast());
+  }
+
+  /** The deposed leader also writes its last file after the deletion. */
+  @Test
+  void ignoresASavepointThatIsDescribedAfterItsDeletion() throws IOException {
+    advanceClock(1);
+    failing = true;
+    advanceClock(200);
+    Path deleted = directory.resolve("sample-1/scheduled-20270115T080140.000Z");
+    createFile(deleted.resolve("jobs/last"));
+    createFile(deleted.resolve("savepoint"));
+    changeLeader();
+    advanceClock(1);
+    assertThat(scheduler.listStatuses().getFirst().location())
+        .isEqualTo(completedLocations.getFirst());
+    createFile(deleted.resolve("jobs/last"));
+    createFile(deleted.resolve("savepoint"));
+    assertThat(listStored()).isEqualTo(completedLocations);
+    assertThat(SavepointLocations.listSavepoints(deleted.toString())).isEmpty();
+
+    failing = false;
+    advanceClock(60);
+    assertThat(listStored()).isEqualTo(completedLocations).hasSize(2);
+    assertThat(deleted.resolve("savepoint")).doesNotExist();
   }
 
   @Test
@@ -173,6 +196,11 @@ class SavepointSchedulerTest {
     try (Stream<Path> files = Files.walk(directory)) {
       return files.filter(file -> file.endsWith("data")).count();
     }
+  }
+
+  private void writeForeignSavepoint(String path) {
+    createFile(directory.resolve(path).resolve(SavepointClaim.SCHEDULE_MARKER_NAME));
+    writeSavepoint(directory.resolve(path).toString());
   }
 
   private void writeSavepoint(String location) {

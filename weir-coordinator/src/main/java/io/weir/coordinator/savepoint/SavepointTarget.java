@@ -18,6 +18,8 @@ final class SavepointTarget {
   private static final Logger LOGGER = LoggerFactory.getLogger(SavepointTarget.class);
   private static final String OCCUPIED_MESSAGE = "the savepoint's location is not empty";
   private static final String PROBE_NAME = "write-probe";
+  private static final List<String> IGNORED_NAMES =
+      List.of(PROBE_NAME, SavepointClaim.SCHEDULE_MARKER_NAME);
 
   private final ObjectStore location;
   private final String ownerName = SavepointClaim.OBJECT_NAME + "-" + UUID.randomUUID();
@@ -84,7 +86,7 @@ final class SavepointTarget {
     location.scanObjects(
         "",
         object -> {
-          if (!object.name().equals(PROBE_NAME) && !ownNames.contains(object.name())) {
+          if (!IGNORED_NAMES.contains(object.name()) && !ownNames.contains(object.name())) {
             throw new RefusalException(OCCUPIED_MESSAGE);
           }
         });

@@ -15,6 +15,9 @@ import java.util.List;
 public record SavepointClaim(ObjectStore location, String owner) {
   public static final String OBJECT_NAME = "claim";
 
+  /** A schedule writes this object before any other, and the location still counts as empty. */
+  public static final String SCHEDULE_MARKER_NAME = "scheduled";
+
   /** Returns false if another owner has the claim. */
   public boolean tryAcquire() throws IOException {
     return location.putIfAbsent(OBJECT_NAME, owner.getBytes(UTF_8)) || isAcquired();

@@ -195,6 +195,14 @@ final class AsyncMapSimulationTest {
     failingIds.add(3);
     List<Item> items = IntStream.range(0, 8).mapToObj(_ -> scenario.appendReading(0)).toList();
 
+    var position = StartPosition.atTime(Instant.ofEpochMilli(items.get(4).timestamp()));
+    CompletableFuture<?> preview =
+        scenario.callLeader(
+            leader ->
+                leader
+                    .rewindJob("job", spec -> spec, position, true)
+                    .thenApply(result -> String.valueOf(result.refusal())));
+    assertThat(preview.join()).asString().contains("pending calls", "readings:in-flight");
     assertThat(rewindJob(items.get(4), Map.of()).exceptionNow())
         .hasMessageContaining("pending calls", "readings:in-flight");
     rewindJob(items.get(2 + (int) seed % 2), Map.of(ALLOW_PARTIAL_RESULTS, "readings:in-flight"))

@@ -20,6 +20,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.io.IOException;
+import io.weir.protocol.job.StoreLayout;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -197,6 +199,30 @@ final class JobRewindTest {
     checkOutput();
   }
 
+  @SeededTest(seedCount = 2)
+  void predictsTheRefusalsOfAJobThatFailsAtItsStart(long seed) throws IOException {
+    startJob(seed);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    int readCount = items.size();
+    appendItems(6);
+    scenario.cluster.expectedErrors.add("injected failure at the start");
+    scenario.failingRegionName = "main";
+    assertThat(updateJob(Map.of())).isCompleted();
+    scenario.advanceClock(1000);
+    assertThat(previewRewind(readCount, DROP_STATE).refusal()).isNull();
+    assertThat(previewRewind(readCount + 3, DROP_STATE).refusal()).contains("readings:forward");
+
+    var repair = new Repair(0, Repair.Action.SET_POSITION, "versions", 0, 1L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
+    for (boolean dryRun : List.of(true, false)) {
+      assertThat(rewindJob(5, DROP_STATE, dryRun).exceptionNow())
+          .hasMessageContaining("pending repair");
+    }
+    scenario.advanceClock(1000);
+    String regionId = getSideRegion().record().getRegionId();
+    assertThat(StoreLayout.listPins(scenario.cluster.store, regionId)).isEmpty();
+  }
+
   @SeededTest(seedCount = 4)
   void rewindsAJobThatHasNotCommittedSinceItsSavepoint(long seed) {
     startJob(seed);
@@ -280,8 +306,11 @@ final class JobRewindTest {
     scenario.submitJob(Map.of("fails", "true"));
     scenario.advanceClock(10_000);
 
+    String predictedRefusal = previewRewind((int) scenario.acknowledgedOffset, Map.of()).refusal();
     CompletableFuture<?> rewind = rewindJob((int) scenario.acknowledgedOffset, Map.of(), false);
+    assertThat(predictedRefusal != null).isEqualTo(rewind.isCompletedExceptionally());
     if (rewind.isCompletedExceptionally()) {
+      assertThat(rewind.exceptionNow()).hasMessage(predictedRefusal);
       assertThat(rewind.exceptionNow()).hasMessageContaining("readings:in-flight");
       assertThat(updateJob(Map.of())).isCompleted();
     }

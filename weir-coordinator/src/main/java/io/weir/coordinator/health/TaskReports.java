@@ -24,18 +24,6 @@ public record TaskReports(JobPlan plan, List<@Nullable AttemptReport> reports) {
     return streamSinks().mapToLong(AttemptReport.TaskReport::bufferedBytes).sum();
   }
 
-  /** Returns the next offset of each reported partition of {@code sourceId}. */
-  public Map<Integer, Long> collectOffsets(String sourceId) {
-    return streamTasks()
-        .filter(task -> getVertex(task).id().equals(sourceId))
-        .flatMap(task -> task.partitions().stream())
-        .collect(
-            Collectors.toMap(
-                AttemptReport.PartitionReport::partition,
-                AttemptReport.PartitionReport::nextOffset,
-                Math::max));
-  }
-
   /** Describes a task that retries a call, or returns null. */
   public @Nullable String findStall() {
     return describeFirstStall(streamTasks());

@@ -251,7 +251,11 @@ public final class Leader {
     JobRewind rewind =
         updates.createRewind(
             job, planning.resolveParallelism(update.apply(job.getSpec())), position);
-    return dryRun ? rewind.previewRewind() : rewind.runRewind();
+    if (!dryRun) {
+      return rewind.runRewind();
+    }
+    var pin = new HaltRequest.Pin(jobs.createSequence(), true);
+    return rewind.previewRewind(action -> savepoints.readCheckpoints(job, pin, action));
   }
 
   /** Stops a job. It keeps its state, with the records and output that it could not drain. */

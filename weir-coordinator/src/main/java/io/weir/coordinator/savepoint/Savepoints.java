@@ -24,6 +24,10 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import io.weir.coordinator.job.RecordFactory;
+import io.weir.coordinator.region.RegionSupervisor;
+import io.weir.protocol.job.RewoundPlans;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -93,13 +97,43 @@ public final class Savepoints {
                             new PinnedRegion(region.getRecord(), requireNonNull(pins.get(region))))
                     .toList())
         .thenCompose(regions -> exportUnderClaim(regions, target))
-        .whenCompleteAsync(
-            (_, _) -> {
-              for (String regionId : regionIds) {
-                var _ = period.runInStore(() -> jobStore.deletePin(regionId, pin.pinId()));
-              }
+        .whenCompleteAsync((_, _) -> releasePins(regionIds, pin), period);
+  }
+
+  /**
+   * Calls {@code reader} in the mailbox with the checkpoint that a request would take from each
+   * region now, and keeps those until its result completes. A region has no entry if it has
+   * committed none since its start or its last rewind.
+   */
+  public <T> CompletableFuture<T> readCheckpoints(
+      JobSupervisor job,
+      HaltRequest.Pin pin,
+      Function<Map<RegionSupervisor, Deployment.Base>, CompletableFuture<T>> reader) {
+    var regionIds = new ArrayList<String>();
+    return cleanup
+        .thenComposeAsync(
+            _ -> {
+              List<RegionSupervisor> regions =
+                  job.listRegions().stream()
+                      .filter(
+                          region ->
+                              region.readHistory().findLastCheckpoint()
+                                      instanceof Deployment.Base base
+                                  && !RewoundPlans.isRewound(base.plan()))
+                      .toList();
+              regions.forEach(region -> regionIds.add(region.getRecord().getRegionId()));
+              return job.requestHalt(
+                  regions, _ -> pin, CutPolicy.UNUSED, RecordFactory.UNCHANGED_REGIONS);
             },
-            period);
+            period)
+        .thenCompose(reader)
+        .whenCompleteAsync((_, _) -> releasePins(regionIds, pin), period);
+  }
+
+  private void releasePins(List<String> regionIds, HaltRequest.Pin pin) {
+    for (String regionId : regionIds) {
+      var _ = period.runInStore(() -> jobStore.deletePin(regionId, pin.pinId()));
+    }
   }
 
   /** Refuses a {@code target} that {@link #createSavepoint} would refuse now, or cannot write. */

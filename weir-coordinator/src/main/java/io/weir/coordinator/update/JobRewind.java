@@ -21,11 +21,13 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.RuntimeParameters;
-import io.weir.protocol.job.SourceStart;
 import io.weir.protocol.update.RewindRules;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.state.checkpoint.RewindGapCheck;
-import java.io.IOException;
+import java.util.function.Function;
+import io.weir.coordinator.state.RepairLog;
+import io.weir.protocol.job.Repair;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +42,12 @@ import java.util.concurrent.CompletableFuture;
  * regions' offsets, so it needs no cut. Results complete in the mailbox.
  */
 public final class JobRewind {
+  /** Pins the checkpoints that a rewind would take now, until the result of {@code action}. */
+  public interface CheckpointReader {
+    CompletableFuture<RewindResult> readCheckpoints(
+        Function<Map<RegionSupervisor, Deployment.Base>, CompletableFuture<RewindResult>> action);
+  }
+
   private final LeadershipPeriod period;
   private final JobStore store;
   private final RecordBuilder builder;
@@ -78,14 +86,17 @@ public final class JobRewind {
   }
 
   /** Plans the rewind and changes nothing. The result's notices say what it would do. */
-  public CompletableFuture<RewindResult> previewRewind() {
+  public CompletableFuture<RewindResult> previewRewind(CheckpointReader checkpoints) {
     return planRegions()
         .thenCompose(
             planned ->
-                predictRefusal(planned)
-                    .thenApply(
-                        refusals ->
-                            new RewindResult(describeRewind(planned), refusals.findMessage())));
+                checkpoints.readCheckpoints(
+                    pinned ->
+                        predictRefusal(planned, pinned)
+                            .thenApply(
+                                refusals ->
+                                    new RewindResult(
+                                        describeRewind(planned), refusals.findMessage()))));
   }
 
   public CompletableFuture<RewindResult> runRewind() {
@@ -153,58 +164,54 @@ public final class JobRewind {
     return refusals;
   }
 
-  /**
-   * Checks the positions of a stopped region against its checkpoint, and those of any other against
-   * its tasks' last reports, since a later commit can delete its checkpoint at any time.
-   */
-  private CompletableFuture<UpdateRefusals> predictRefusal(PlannedRegions planned) {
+  private CompletableFuture<UpdateRefusals> predictRefusal(
+      PlannedRegions planned, Map<RegionSupervisor, Deployment.Base> pinned) {
+    checkUnchanged();
     UpdateRefusals refusals = checkState(planned);
-    var stopped = new ArrayList<Deployment>();
+    var checks = new ArrayList<RewindGapCheck>();
     for (RegionSupervisor region : job.listRegions()) {
-      Deployment deployment = region.getRecord().deployment();
-      if (region.getRecord().state() == RegionRecord.State.STOPPED) {
-        checkNoRepairs(deployment);
-        stopped.add(deployment);
-      } else {
-        checkReportedOffsets(region, getPlan(planned, deployment), refusals);
-      }
+      Deployment.Base base = pinned.getOrDefault(region, region.getRecord().deployment().base());
+      checkNoRepairs(
+          new RepairLog(region.getRecord())
+              .applyCheckpoint(base == null ? 0 : base.checkpointId())
+              .listPending());
+      checks.add(createGapCheck(region, base));
     }
+    return checkPositions(checks, planned, refusals);
+  }
+
+  private RewindGapCheck createGapCheck(RegionSupervisor region, Deployment.@Nullable Base base) {
+    return new RewindGapCheck(
+        store.getObjectStore(),
+        Objects.requireNonNull(deployments.get(region.getRole().name())),
+        base);
+  }
+
+  /** Adds to {@code refusals} the records that the job would skip without processing them. */
+  private CompletableFuture<UpdateRefusals> checkPositions(
+      List<RewindGapCheck> checks, PlannedRegions planned, UpdateRefusals refusals) {
     return period
         .runInStore(
             () -> {
-              for (Deployment deployment : stopped) {
-                new RewindGapCheck(store.getObjectStore(), deployment, deployment.base())
-                    .checkPlan(getPlan(planned, deployment), refusals);
+              for (RewindGapCheck check : checks) {
+                check.checkPlan(getPlan(planned, check.deployment()), refusals);
               }
             })
-        .thenApplyAsync(_ -> refusals, period);
-  }
-
-  private static void checkReportedOffsets(
-      RegionSupervisor region, JobPlan plan, UpdateRefusals refusals) {
-    for (JobPlan.Vertex source : plan.vertices()) {
-      if (SourceStart.readFrom(plan, source.id()) instanceof SourceStart start
-          && start.skipsRecords()) {
-        Map<Integer, Long> offsets = region.readReports().collectOffsets(source.id());
-        if (offsets.size() == start.offsets().size()) {
-          RewindRules.checkUnreadRecords(
-              source.id(), start, region.getRecord().deployment().plan(), offsets, refusals);
-        }
-      }
-    }
+        .whenCompleteAsync((_, _) -> {}, period)
+        .thenApply(_ -> refusals);
   }
 
   private static JobPlan getPlan(PlannedRegions planned, Deployment deployment) {
     return Objects.requireNonNull(planned.findRegion(deployment.job().region().name())).plan();
   }
 
-  private void checkNoRepairs(Deployment deployment) {
-    if (!deployment.repairs().isEmpty()) {
+  private void checkNoRepairs(List<Repair> pendingRepairs) {
+    if (!pendingRepairs.isEmpty()) {
       throw createRefusal("has a pending repair: resume or update it, so that it applies that");
     }
   }
 
-  private CompletableFuture<?> replaceRegions(PlannedRegions planned) {
+  private void checkUnchanged() {
     for (RegionSupervisor region : job.listRegions()) {
       Deployment current = region.getRecord().deployment();
       Deployment expected = deployments.get(region.getRole().name());
@@ -214,6 +221,10 @@ public final class JobRewind {
         throw createRefusal("was changed by another request");
       }
     }
+  }
+
+  private CompletableFuture<?> replaceRegions(PlannedRegions planned) {
+    checkUnchanged();
     throwIfRefused(checkState(planned));
     return job.requestHalt(
         job.listRegions(),
@@ -222,22 +233,12 @@ public final class JobRewind {
                 Objects.requireNonNull(planned.findRegion(region.getRole().name())).asRewind()),
         CutPolicy.UNUSED,
         (outcomes, attempt) ->
-            period
-                .runInStore(() -> checkPositions(outcomes, planned))
-                .whenCompleteAsync((_, _) -> {}, period)
+            checkPositions(
+                    outcomes.stream().map(each -> createGapCheck(each.region(), each.base())).toList(),
+                    planned,
+                    new UpdateRefusals(spec.parameters()))
+                .thenAccept(JobRewind::throwIfRefused)
                 .thenApply(_ -> createRecords(outcomes, planned, attempt)));
-  }
-
-  /** Refuses to skip records that the job has not processed. Blocks. */
-  private void checkPositions(List<Outcome> outcomes, PlannedRegions planned) throws IOException {
-    var refusals = new UpdateRefusals(spec.parameters());
-    for (Outcome outcome : outcomes) {
-      String regionName = outcome.region().getRole().name();
-      Deployment deployment = Objects.requireNonNull(deployments.get(regionName));
-      new RewindGapCheck(store.getObjectStore(), deployment, outcome.base())
-          .checkPlan(getPlan(planned, deployment), refusals);
-    }
-    throwIfRefused(refusals);
   }
 
   private List<RegionRecord> createRecords(
@@ -251,7 +252,7 @@ public final class JobRewind {
               .orElseThrow();
       Deployment.Base base = outcome.base();
       RegionRecord record = builder.createNextRecord(outcome, attempt, records);
-      checkNoRepairs(record.deployment());
+      checkNoRepairs(record.deployment().repairs());
       records.add(
           base == null
               ? record

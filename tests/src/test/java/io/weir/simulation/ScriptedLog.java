@@ -62,6 +62,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   /** True if a reader knows the end offsets without a request, as that of a file does. */
   boolean knowsEndOffsets;
 
+  /** The partition that ends with a record which cannot be read yet, or -1. */
+  int incompletePartition = -1;
+
   /** True if the log's own timestamps are those of its items. */
   boolean hasTimestamps;
 
@@ -267,7 +270,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public CompletableFuture<Long> fetchEndOffset(int partition) {
-      Supplier<Long> query = () -> (long) partitions.get(partition).size();
+      Supplier<Long> query = () -> (long) partitions.get(partition).size() + (partition == incompletePartition ? 1 : 0);
       return knowsEndOffsets
           ? CompletableFuture.completedFuture(query.get())
           : respondLater(query, createResponse());

@@ -79,6 +79,23 @@ final class WallClockOutageTest {
     assertThat(findStallCause()).isNull();
   }
 
+  @SeededTest(seedCount = 4)
+  void namesThePartitionWhoseIncompleteRecordHoldsTheTimers(long seed) {
+    startJob(seed);
+    log.knowsEndOffsets = seed >= 2;
+    log.incompletePartition = 1;
+    writeItems(1, 8000);
+    assertThat(findStallCause()).isNull();
+    writeItems(1, 6000);
+    assertThat(findStallCause())
+        .contains("wall-clock timers wait for the records of partition=1 from offset=");
+
+    log.incompletePartition = -1;
+    log.appendItem(1);
+    requireOnlyAlarmOfPartition1();
+    assertThat(findStallCause()).isNull();
+  }
+
   @SeededTest(seedCount = 2)
   void raisesAnAlarmWhileTheJobKeepsRestarting(long seed) {
     startJob(seed);

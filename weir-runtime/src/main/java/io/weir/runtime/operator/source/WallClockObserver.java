@@ -36,11 +36,17 @@ public final class WallClockObserver {
    */
   private static final long MIN_FAILOVER_MILLIS = 5000;
 
+  /** The status names a longer delay of the timers. */
+  private static final long STALL_MILLIS = 2 * MIN_FAILOVER_MILLIS;
+
   /** The stored form. */
   record State(long responseMillis, long resumeMillis, List<Gap> failovers) {}
 
   /** The time between two answers of the log. */
   record Gap(long startMillis, long endMillis) {}
+
+  /** A partition whose position precedes the end offset of a probe. */
+  private record Wait(int partition, long offset, long endOffset) {}
 
   /**
    * The requests of one time.
@@ -69,6 +75,10 @@ public final class WallClockObserver {
   /** An answered probe whose end offsets the task has not reached. */
   private @Nullable Probe unreached;
 
+  /** Has been the same in all polls since {@link #waitStartNanos}, and none has left a record. */
+  private @Nullable Wait pendingWait;
+
+  private long waitStartNanos;
   private @Nullable ClockMark mark;
   private long reachedMillis = Times.UNKNOWN;
   private long nextRequestNanos;
@@ -136,15 +146,30 @@ public final class WallClockObserver {
       nextRequestNanos = scheduler.getNanoTime() + REQUEST_INTERVAL_NANOS;
       scheduler.scheduleAction(REQUEST_INTERVAL_NANOS, context.wakeUp());
     }
-    if (unreached != null && isReached(unreached)) {
+    Wait current = unreached == null ? null : findWait(unreached);
+    if (unreached != null && current == null) {
       reachedMillis = unreached.epochMillis();
       unreached = null;
     }
+    if (!drained || current == null) {
+      pendingWait = null;
+    } else if (!current.equals(pendingWait)) {
+      pendingWait = current;
+      waitStartNanos = scheduler.getNanoTime();
+    }
   }
 
-  /** Returns null unless gaps between the log's answers delay the timers for long. */
+  /** Returns null unless an unreadable end of the log or gaps in its answers delay the timers. */
   @Nullable String getStallCause() {
-    return reachedMillis != Times.END && responseMillis - deliveredMillis > 2 * MIN_FAILOVER_MILLIS
+    if (reachedMillis == Times.END) {
+      return null;
+    }
+    if (pendingWait != null
+        && scheduler.getNanoTime() - waitStartNanos > TimeUnit.MILLISECONDS.toNanos(STALL_MILLIS)) {
+      return "wall-clock timers wait for the records of partition=%d from offset=%d to endOffset=%d, as for a last line without a line break, an open transaction or an unconfirmed time jump"
+          .formatted(pendingWait.partition(), pendingWait.offset(), pendingWait.endOffset());
+    }
+    return responseMillis - deliveredMillis > STALL_MILLIS
         ? "wall-clock timers wait for producers after a gap in the log's answers, for up to %s=%d"
             .formatted(RuntimeParameters.MAX_RECONNECT, maxReconnectMillis)
         : null;
@@ -226,12 +251,19 @@ public final class WallClockObserver {
             .allMatch(offset -> offset != Long.MAX_VALUE && (offset > 0 || probe.drained()));
   }
 
-  private boolean isReached(Probe probe) {
-    return streamUnfinishedIndexes(probe)
-        .allMatch(
-            index ->
-                partitions.get(index).findFrontierOffset() - partitions.get(index).offsetBase
-                    >= probe.endOffsets().get(index).join());
+  /** Returns null if the task has reached all end offsets of {@code probe}. */
+  private @Nullable Wait findWait(Probe probe) {
+    for (int index = 0; index < probe.endOffsets().size(); index++) {
+      SourcePartition partition = partitions.get(index);
+      if (!partition.finished) {
+        long offset = partition.findFrontierOffset() - partition.offsetBase;
+        long endOffset = probe.endOffsets().get(index).join();
+        if (offset < endOffset) {
+          return new Wait(partition.index, offset, endOffset);
+        }
+      }
+    }
+    return null;
   }
 
   private IntStream streamUnfinishedIndexes(Probe probe) {

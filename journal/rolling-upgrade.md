@@ -15,7 +15,7 @@ An upgrade of Weir stopped all nodes, which delayed alerts by 66 s, and had no w
 - **The version is a process-wide value.** Passing it to the encoders would have touched every writer, for a value that is the same in all of them. The simulator therefore has mixed releases but one codec, and only the tests on processes cover the codecs.
 - **A stored record never loses a value.** The writer refuses an added component that is not at its default. A message omits it, since most additions are measurements.
 - **The store holds the version, not the Raft log.** A node needs it before it writes its registration, and the log can be lost. One object for each version means that no delayed write can lower it.
-- **The check before finalizing is a courtesy.** An old node that it misses cannot read the new messages and records, and ends. No result depends on the check.
+- **The check before finalizing is a courtesy.** An old node that it misses cannot read the new messages and records, and ends. No result depends on the check. `RollingUpgradeTest` lets a finalization take effect after a majority of the coordinators has returned to the old release: those nodes end, and the job continues exactly once they run the new one.
 
 ## Placement
 

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.weir.http.Polling;
 import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.format.Release;
+import io.weir.coordinator.state.ClusterFormat;
+import io.weir.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +88,32 @@ final class RollingUpgradeTest {
     assertThat(load.verifyOutput("counts").values()).containsOnly(1L);
   }
 
+  /**
+   * The write of a finalization takes effect late: after its check, two coordinators and the
+   * workers with the tasks have returned to the current release.
+   */
+  @Test
+  void continuesExactlyAfterAFinalizationThatOvertakesTheWayBack() throws IOException {
+    runNext("node restart --id coordinator-1").requireSuccess();
+    runNext("cluster start --workers 3").requireSuccess();
+    waitForTasksOn(CURRENT);
+    cluster.waitForCommit("counter");
+
+    try (var store = new DirectoryStore(directory.resolve("cluster/store"))) {
+      ClusterFormat.raiseVersion(store, new Release(NEXT, VERSION + 1));
+    }
+    for (String id : List.of("coordinator-2", "coordinator-3", "worker-1", "worker-2")) {
+      waitForRefusal(id);
+    }
+
+    runNext("cluster start").requireSuccess();
+    waitForTasksOn(NEXT);
+    runNext("cluster finalize").requireSuccess();
+    cluster.waitForCommit("counter");
+    load.close();
+    assertThat(load.verifyOutput("counts").values()).containsOnly(1L);
+  }
+
   /** The current release then leads, and runs the job from what the next one has written. */
   private void returnToCurrentRelease() throws IOException {
     cluster.runWeir("node restart --id coordinator-1,coordinator-2,coordinator-3").requireSuccess();
@@ -112,11 +140,13 @@ final class RollingUpgradeTest {
         "the upgrade is not finalized",
         () -> runNext("cluster finalize").exitCode() == 0);
     cluster.sendSignal("CONT", paused);
+    waitForRefusal("worker-2");
+  }
+
+  private void waitForRefusal(String id) throws IOException {
     Polling.waitUntil(
-        TestCluster.TIMEOUT,
-        "worker-2 runs",
-        () -> !cluster.findNode("worker-2").path("alive").asBoolean());
-    assertThat(directory.resolve("cluster/logs/worker-2.log")).content().contains(REFUSAL);
+        TestCluster.TIMEOUT, id + " runs", () -> !cluster.findNode(id).path("alive").asBoolean());
+    assertThat(directory.resolve("cluster/logs/" + id + ".log")).content().contains(REFUSAL);
   }
 
   private void checkRefusalOfCurrentRelease() throws IOException {

@@ -3,10 +3,10 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.weir.coordinator.state.ClusterFormat;
 import io.weir.http.Polling;
 import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.format.Release;
-import io.weir.coordinator.state.ClusterFormat;
 import io.weir.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -270,7 +270,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
     @Override
     public CompletableFuture<Long> fetchEndOffset(int partition) {
-      Supplier<Long> query = () -> (long) partitions.get(partition).size() + (partition == incompletePartition ? 1 : 0);
+      Supplier<Long> query =
+          () ->
+              (long) partitions.get(partition).size() + (partition == incompletePartition ? 1 : 0);
       return knowsEndOffsets
           ? CompletableFuture.completedFuture(query.get())
           : respondLater(query, createResponse());

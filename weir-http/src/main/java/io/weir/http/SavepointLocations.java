@@ -11,9 +11,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Names and opens the stores that hold savepoints. */

@@ -1,18 +1,18 @@
 package io.weir.http;
 
+import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.protocol.job.Savepoint;
+import io.weir.protocol.job.SavepointClaim;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HashSet;
-import java.util.Set;
-import io.weir.api.store.ObjectContent;
-import io.weir.protocol.job.SavepointClaim;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

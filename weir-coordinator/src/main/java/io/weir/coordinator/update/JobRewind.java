@@ -15,19 +15,17 @@ import io.weir.coordinator.region.RegionSupervisor;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.state.RepairLog;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RewoundPlans;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.update.RewindRules;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.state.checkpoint.RewindGapCheck;
-import java.util.function.Function;
-import io.weir.coordinator.state.RepairLog;
-import io.weir.protocol.job.Repair;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +33,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One rewind of a job. It replaces all regions in one record, with plans whose sources have new
@@ -234,7 +234,9 @@ public final class JobRewind {
         CutPolicy.UNUSED,
         (outcomes, attempt) ->
             checkPositions(
-                    outcomes.stream().map(each -> createGapCheck(each.region(), each.base())).toList(),
+                    outcomes.stream()
+                        .map(each -> createGapCheck(each.region(), each.base()))
+                        .toList(),
                     planned,
                     new UpdateRefusals(spec.parameters()))
                 .thenAccept(JobRewind::throwIfRefused)

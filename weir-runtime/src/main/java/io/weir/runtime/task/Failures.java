@@ -24,11 +24,6 @@ public final class Failures {
     }
     var stackTrace = new StringWriter();
     cause.printStackTrace(new PrintWriter(stackTrace));
-    return new JobError(
-        cause.toString(),
-        stackTrace.toString(),
-        operatorName,
-        inputPosition,
-        true);
+    return new JobError(cause.toString(), stackTrace.toString(), operatorName, inputPosition, true);
   }
 }

@@ -175,7 +175,7 @@ final class BoundLog {
       if (log.fetchRange().filter(range -> range.logId().equals(logId)).isEmpty()) {
         throw new IOException(log + " no longer has logId=" + logId);
       }
-      finishProbe();
+      finishProbe(logId);
     } catch (IOException | RuntimeException exception) {
       finishWithFailure(Health.UNAVAILABLE, exception);
     }
@@ -191,10 +191,9 @@ final class BoundLog {
       var next = new LogBinding(jobId, checkpointId, objectIndex, range.logId(), range.endOffset());
       requiresWithdrawal = true;
       next.writeTo(store);
-      LOGGER.info("job={} appends its checkpoints to logId={}", jobId, range.logId());
       synchronized (this) {
         binding = next;
-        finishProbe();
+        finishProbe(range.logId());
       }
     } catch (IOException | RuntimeException exception) {
       finishWithFailure(Health.UNAVAILABLE, exception);
@@ -202,7 +201,10 @@ final class BoundLog {
   }
 
   /** Until the leader has verified a binding, only further probes notice that its log is gone. */
-  private synchronized void finishProbe() {
+  private synchronized void finishProbe(String logId) {
+    if (health != Health.AVAILABLE) {
+      LOGGER.info("job={} appends its checkpoints to logId={}", jobId, logId);
+    }
     nextProbeNanos = scheduler.getNanoTime() + TimeUnit.SECONDS.toNanos(1);
     finishUse(Health.AVAILABLE);
   }

@@ -1,5 +1,6 @@
 package io.weir.state.checkpoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.store.ObjectInfo;
@@ -11,6 +12,7 @@ import io.weir.protocol.job.StoreReference;
 import io.weir.state.Blob;
 import io.weir.state.TaskSnapshot;
 import io.weir.store.MemoryStore;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -24,6 +26,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -166,6 +171,26 @@ final class CheckpointLogWriterTest {
     commitCheckpoint();
 
     assertThat(log.lastTimeoutMillis).isEqualTo(165);
+  }
+
+  @Test
+  void logsThatItsAppendsResumeAfterAFailure() throws IOException {
+    var output = new ByteArrayOutputStream();
+    var handler = new StreamHandler(output, new SimpleFormatter());
+    Logger logger = Logger.getLogger(CheckpointLogWriter.class.getName());
+    logger.addHandler(handler);
+    try {
+      log.failsNextAppend = true;
+      for (int count = 0; count < 4; count++) {
+        commitCheckpoint();
+      }
+    } finally {
+      logger.removeHandler(handler);
+      handler.close();
+    }
+
+    assertThat(output.toString(UTF_8))
+        .containsSubsequence("until its log is available", "appends its checkpoints to logId=log1");
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -44,6 +45,9 @@ public final class AuditJob implements Job {
   static final int HISTORY_LENGTH = 3;
   static final String LAYOUT_PARAMETER = "layout";
 
+  /** With the value {@code true}, the job includes {@link ExtendedGraph}. */
+  static final String EXTENDED_PARAMETER = "extended";
+
   /** The sinks of the second region, by the value of {@link #LAYOUT_PARAMETER}. */
   static final List<List<String>> LAYOUTS =
       List.of(
@@ -53,8 +57,7 @@ public final class AuditJob implements Job {
 
   private static final ValueSpec<Long> CHECKSUM = new ValueSpec<>("checksum", Long.class);
   private static final ValueSpec<Totals> TOTALS = new ValueSpec<>("totals", Totals.class);
-  private static final ListSpec<Long> HISTORY =
-      new ListSpec<>("history", Long.class, HISTORY_LENGTH);
+  static final ListSpec<Long> HISTORY = new ListSpec<>("history", Long.class, HISTORY_LENGTH);
 
   /** All records of one key are in one partition. {@code group} is a number as text. */
   record Input(long key, long route, String group, long amount, long time) {}
@@ -62,7 +65,11 @@ public final class AuditJob implements Job {
   /** All versions of one route are in one partition. */
   record Version(long route, long number) {}
 
-  record Totals(long total, long count) {}
+  record Totals(long total, long count) {
+    Totals add(Totals other) {
+      return new Totals(total + other.total, count + other.count);
+    }
+  }
 
   record Stamped(long key, long route, long amount, long readMillis) {}
 
@@ -133,8 +140,8 @@ public final class AuditJob implements Job {
     sumUpdates(routed)
         .writeTo(
             "running", createSink(kafka, Rows.Running.class, Rows.Running::key).withShardCount(2));
-    inputs
-        .<Rows.Regional>flatMap(
+    DataStream<Rows.Regional> regional =
+        inputs.<Rows.Regional>flatMap(
             Rows.Regional.class,
             (input, output) ->
                 output.emit(
@@ -142,11 +149,19 @@ public final class AuditJob implements Job {
                         input.key(),
                         output.getPartition(),
                         output.getOffset(),
-                        System.currentTimeMillis())))
-        .writeTo("regional", createSink(kafka, Rows.Regional.class, Rows.Regional::key));
-    graph.addRegion(
-        SECOND_REGION,
-        LAYOUTS.get(parameters.getInt(LAYOUT_PARAMETER, 0, 0)).toArray(String[]::new));
+                        System.currentTimeMillis())));
+    KafkaSink<Rows.Regional> regionalSink =
+        createSink(kafka, Rows.Regional.class, Rows.Regional::key);
+    regional.writeTo("regional", regionalSink);
+    int layoutIndex = parameters.getInt(LAYOUT_PARAMETER, 0, 0);
+    var secondSinkIds = new ArrayList<>(LAYOUTS.get(layoutIndex));
+    if (Boolean.parseBoolean(parameters.getString(EXTENDED_PARAMETER, "false"))) {
+      ExtendedGraph.addOperators(graph, kafka, inputs);
+      secondSinkIds.addAll(ExtendedGraph.LAYOUTS.get(layoutIndex));
+      // This sink gets no records. It shares the function, which permits a standby's dry runs.
+      regional.filter(_ -> false).writeTo("regional-copy", regionalSink.withShardCount(1));
+    }
+    graph.addRegion(SECOND_REGION, secondSinkIds.toArray(String[]::new));
   }
 
   /** Consecutive updates of a key take different paths to the sink. */
@@ -213,10 +228,7 @@ public final class AuditJob implements Job {
     return inputs
         .keyBy(String.class, Input::group)
         .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
-        .aggregate(
-            Totals.class,
-            (input, _) -> new Totals(input.amount(), 1),
-            (left, right) -> new Totals(left.total() + right.total(), left.count() + right.count()))
+        .aggregate(Totals.class, (input, _) -> new Totals(input.amount(), 1), Totals::add)
         .process(
             "combine",
             Rows.Combined.class,
@@ -273,12 +285,12 @@ public final class AuditJob implements Job {
             HISTORY);
   }
 
-  private static <R extends Record> KafkaSource<R> createSource(
+  static <R extends Record> KafkaSource<R> createSource(
       KafkaSettings kafka, String topic, Class<R> type) {
     return new KafkaSource<>(kafka, topic, type, Json.createDecoder(type, JsonNaming.SNAKE_CASE));
   }
 
-  private static <R extends Record> KafkaSink<R> createSink(
+  static <R extends Record> KafkaSink<R> createSink(
       KafkaSettings kafka, Class<R> type, Function<R, Long> keyFunction) {
     return KafkaSink.<R>ofStringKey(
             kafka,

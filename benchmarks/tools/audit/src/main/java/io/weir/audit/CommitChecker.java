@@ -41,13 +41,22 @@ final class CommitChecker {
     this.clockErrorMillis = clockErrorMillis;
   }
 
-  /** {@code readType} and {@code samples} belong to one region. */
+  /**
+   * {@code readType} and {@code samples} belong to one region. If that is {@code logged}, its
+   * status lags behind its commits, and so reveals no time without a commit.
+   */
   <R extends Record & Rows.Read> void checkCommits(
-      Trace trace, Class<R> readType, List<Sample> samples, List<Rows.Outage> majorityOutages)
+      Trace trace,
+      Class<R> readType,
+      List<Sample> samples,
+      List<Rows.Outage> majorityOutages,
+      boolean logged)
       throws IOException {
     majorityOutages.forEach(outage -> outages.put(outage.startMillis(), outage.endMillis()));
     checkMonotonicity(samples);
-    findStalls(samples);
+    if (!logged) {
+      findStalls(samples);
+    }
     List<long[]> readMillis =
         input.partitions.stream().map(partition -> new long[partition.keys().size()]).toList();
     trace.readRows(
@@ -99,10 +108,12 @@ final class CommitChecker {
   }
 
   private void checkConfirmation(String rule, Record row, long readMillis, long confirmedMillis) {
-    report.checkRule(
-        rule,
-        !containsRange(stalls, readMillis - clockErrorMillis, confirmedMillis),
-        () -> row + " at millis=" + confirmedMillis);
+    if (!stalls.isEmpty()) {
+      report.checkRule(
+          rule,
+          !containsRange(stalls, readMillis - clockErrorMillis, confirmedMillis),
+          () -> row + " at millis=" + confirmedMillis);
+    }
     if (containsRange(outages, readMillis - clockErrorMillis, readMillis)) {
       report.checkRule(
           "P5 nothing read without a majority is confirmed without one",

@@ -27,6 +27,7 @@ final class InputModel {
                       new LongArrayList()))
           .toList();
   final WindowModel keyWindows = new WindowModel(AuditJob.WINDOW_KEY_COUNT);
+  final WindowModel speculatedWindows = new WindowModel(AuditJob.WINDOW_KEY_COUNT);
   final WindowModel groupWindows = new WindowModel(AuditJob.GROUP_COUNT);
 
   /** The last update of each running aggregate. */
@@ -80,6 +81,9 @@ final class InputModel {
         .versionNumbers()
         .addLong(versions.get((int) row.route()).floorEntry(row.time()).getValue());
     keyWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, row.time(), row.amount());
+    if (ExtendedGraph.isSpeculated(row.time(), row.amount())) {
+      speculatedWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, row.time(), row.amount());
+    }
     Rows.Running previous = lastUpdates[key % AuditJob.RUNNING_KEY_COUNT];
     lastUpdates[(int) previous.key()] =
         new Rows.Running(previous.key(), previous.total() + row.amount(), previous.count() + 1);

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes skewed input at a fixed rate, and traces what the broker confirms. Not thread-safe. */
 final class LoadGenerator {
@@ -22,6 +23,7 @@ final class LoadGenerator {
   static final int FINAL_HEARTBEAT_COUNT = 2;
 
   private static final int HOT_GROUP_COUNT = 8;
+  private static final int RECORDS_PER_READING = 4;
 
   /** Counts distinct pairs of key and window, given that only two windows are open at a time. */
   private static final class WindowCounter {
@@ -46,13 +48,17 @@ final class LoadGenerator {
   private final SplittableRandom random = new SplittableRandom();
   private final long startMillis = System.currentTimeMillis();
   private final WindowCounter keyWindows = new WindowCounter(AuditJob.WINDOW_KEY_COUNT);
+  private final WindowCounter speculatedWindows = new WindowCounter(AuditJob.WINDOW_KEY_COUNT);
   private final WindowCounter groupWindows = new WindowCounter(AuditJob.GROUP_COUNT);
   private final AtomicReference<Exception> failure = new AtomicReference<>();
+  private final @Nullable ReadingGenerator readings;
   private long timestamp;
   private long recordCount;
   private long versionCount;
 
-  LoadGenerator(Map<String, Object> kafkaSettings, Trace trace, int recordsPerSecond) {
+  LoadGenerator(
+      Map<String, Object> kafkaSettings, Trace trace, int recordsPerSecond, boolean extended) {
+    readings = extended ? new ReadingGenerator() : null;
     this.trace = trace;
     this.recordsPerSecond = recordsPerSecond;
     var settings = new HashMap<>(kafkaSettings);
@@ -82,6 +88,9 @@ final class LoadGenerator {
 
   /** Ends each partition with heartbeats that close all windows, and waits for the broker. */
   void finishInput() {
+    if (readings != null) {
+      readings.finishInput(this, timestamp - startMillis);
+    }
     timestamp += TimeUnit.MINUTES.toMillis(1);
     for (int index = 0; index < FINAL_HEARTBEAT_COUNT; index++) {
       sendHeartbeats(AuditJob.INPUT_TOPIC, AuditJob.PARTITION_COUNT);
@@ -102,8 +111,12 @@ final class LoadGenerator {
     return recordCount + (long) FINAL_HEARTBEAT_COUNT * AuditJob.PARTITION_COUNT;
   }
 
+  /** Excludes the output for the readings. */
   long getExpectedOutputCount() {
-    return 7 * recordCount + keyWindows.windowCount + groupWindows.windowCount;
+    return 7 * recordCount
+        + keyWindows.windowCount
+        + groupWindows.windowCount
+        + speculatedWindows.windowCount;
   }
 
   private void sendInput() {
@@ -116,6 +129,12 @@ final class LoadGenerator {
         timestamp - (random.nextBoolean() ? 0 : random.nextInt(AuditJob.LATENESS_MILLIS + 1));
     keyWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, time);
     groupWindows.addRecord(group, time);
+    if (readings != null && ExtendedGraph.isSpeculated(time, amount)) {
+      speculatedWindows.addRecord(key % AuditJob.WINDOW_KEY_COUNT, time);
+    }
+    if (readings != null && recordCount % RECORDS_PER_READING == 0) {
+      readings.sendReading(this, timestamp - startMillis);
+    }
     long sentTimestamp = timestamp;
     sendJson(
         AuditJob.INPUT_TOPIC,
@@ -152,7 +171,7 @@ final class LoadGenerator {
    * {@code createRow} must not use {@link RecordMetadata#timestamp}: the broker confirms a retried
    * duplicate batch with the batch's largest timestamp, while the log keeps each record's own.
    */
-  private void sendJson(
+  void sendJson(
       String topic, int partition, String json, Function<RecordMetadata, Record> createRow) {
     var _ =
         producer.send(

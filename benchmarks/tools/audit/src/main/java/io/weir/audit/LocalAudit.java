@@ -2,8 +2,8 @@ package io.weir.audit;
 
 import static io.weir.audit.LocalProcesses.BROKERS;
 import static io.weir.audit.LocalProcesses.COORDINATORS;
-import static io.weir.audit.LocalProcesses.WORKERS;
 
+import io.weir.http.ApiClient;
 import io.weir.http.Polling;
 import io.weir.network.ClusterSecret;
 import java.io.Closeable;
@@ -28,9 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The audit job under recorded load on this machine, and the faults that can hit it. Linux only.
  */
 public final class LocalAudit implements Closeable {
-  private static final Duration TIMEOUT = Duration.ofMinutes(4);
-  static final List<String> PROCESS_IDS =
-      Stream.of(COORDINATORS, WORKERS, BROKERS).flatMap(List::stream).toList();
+  static final Duration TIMEOUT = Duration.ofMinutes(4);
 
   /** What a killed node finds when it returns. */
   public enum Disk {
@@ -40,10 +38,11 @@ public final class LocalAudit implements Closeable {
   }
 
   public final LocalProcesses processes;
-  private final Trace trace;
-  private final Recorder recorder;
-  private final List<String> jobParameters;
-  private int layoutIndex;
+  final Trace trace;
+  final Recorder recorder;
+  final ApiClient client;
+  final Report report = new Report();
+  final List<String> jobParameters;
 
   /** The processes that a fault has killed or allows to end. */
   private final Set<String> affectedIds = new HashSet<>();
@@ -70,13 +69,19 @@ public final class LocalAudit implements Closeable {
     processes = new LocalProcesses(settings, network);
     try {
       processes.startCluster();
+      var secret = new ClusterSecret(Files.readString(processes.resolvePath("secret")));
+      client = new ApiClient(processes.listCoordinatorUrls(), secret);
       recorder =
           new Recorder(
               processes.getBootstrapServers(),
               processes.listCoordinatorUrls(),
-              new ClusterSecret(Files.readString(processes.resolvePath("secret"))),
+              secret,
               trace,
-              recordsPerSecond);
+              recordsPerSecond,
+              jobParameters.contains(AuditJob.EXTENDED_PARAMETER + "=true"));
+      if (jobParameters.contains("weir.checkpoint-log=kafka")) {
+        trace.appendRow(new Rows.CheckpointLog(1));
+      }
       processes.submitJob(jobParameters);
       waitForFreshOutput();
     } catch (IOException | RuntimeException exception) {
@@ -110,11 +115,13 @@ public final class LocalAudit implements Closeable {
   }
 
   public void killAllNodes() throws IOException {
-    killNodes(Stream.concat(COORDINATORS.stream(), WORKERS.stream()).toList());
+    killNodes(Stream.concat(COORDINATORS.stream(), processes.workerIds.stream()).toList());
   }
 
-  public void pauseProcess(String id) throws IOException {
-    sendSignal(id, "STOP");
+  public void pauseProcesses(List<String> ids) throws IOException {
+    for (String id : ids) {
+      sendSignal(id, "STOP");
+    }
   }
 
   /** Makes every file write of a node fail, to its own disk and to the store. */
@@ -158,13 +165,11 @@ public final class LocalAudit implements Closeable {
   public void loseMajority(List<String> ids, boolean kill, Duration duration, boolean isolated)
       throws IOException {
     // A worker without tasks would cause a new attempt at any time.
-    boolean settled = isolated && recorder.getWorkerCount() == WORKERS.size();
+    boolean settled = isolated && recorder.getWorkerCount() == processes.workerIds.size();
     if (kill) {
       killNodes(ids);
     } else {
-      for (String id : ids) {
-        pauseProcess(id);
-      }
+      pauseProcesses(ids);
     }
     traceOutage(duration, settled);
   }
@@ -174,29 +179,6 @@ public final class LocalAudit implements Closeable {
     long startMillis = System.currentTimeMillis();
     LockSupport.parkNanos(duration.toNanos());
     trace.appendRow(new Rows.Outage(startMillis, System.currentTimeMillis(), settled ? 1 : 0));
-  }
-
-  public void rescaleJob(int parallelism) throws IOException {
-    processes.runWeir("job", "update", AuditJob.NAME, "--parallelism", "" + parallelism);
-  }
-
-  /** Moves sinks between the regions, at a cut. */
-  public void regroupSinks(int layoutIndex) throws IOException {
-    processes.runWeir(
-        "job", "update", AuditJob.NAME, "--param", AuditJob.LAYOUT_PARAMETER + "=" + layoutIndex);
-    this.layoutIndex = layoutIndex;
-  }
-
-  /** Stops the job, pins a savepoint, cancels the job, and submits a new one from the savepoint. */
-  public void resubmitFromPinnedSavepoint(String savepointName) throws IOException {
-    String location = processes.resolvePath("store/" + savepointName).toString();
-    processes.runWeir("job", "stop", AuditJob.NAME);
-    processes.runWeir("savepoint", "create", AuditJob.NAME, "--pin", "--to", location);
-    processes.runWeir("job", "cancel", AuditJob.NAME);
-    var parameters = new ArrayList<>(jobParameters);
-    parameters.add(AuditJob.LAYOUT_PARAMETER + "=" + layoutIndex);
-    processes.submitJob(parameters, "--savepoint", location);
-    waitForFreshOutput();
   }
 
   /** Ends all faults, and waits until the job has caught up. */
@@ -221,7 +203,7 @@ public final class LocalAudit implements Closeable {
       }
       Files.move(getRemovedStore(), processes.resolvePath("store"));
     }
-    for (String id : PROCESS_IDS) {
+    for (String id : processes.settings.listProcessIds()) {
       if (affectedIds.contains(id)) {
         processes.runWithPid(id, "prlimit", "--fsize=unlimited:", "--pid");
       }
@@ -243,7 +225,7 @@ public final class LocalAudit implements Closeable {
     recorder.finishLoad(TIMEOUT);
     recorder.close();
     trace.close();
-    Report report = TraceChecker.checkTrace(trace, 0);
+    TraceChecker.checkTrace(trace, 0, report);
     report.checkRule(
         "no process ends without a fault", unexpectedExits.isEmpty(), unexpectedExits::toString);
     return report;
@@ -259,7 +241,7 @@ public final class LocalAudit implements Closeable {
 
   private void startEndedProcesses() throws IOException {
     var starts = new ArrayList<CompletableFuture<?>>();
-    for (String id : PROCESS_IDS) {
+    for (String id : processes.settings.listProcessIds()) {
       if (processes.findProcess(id).isEmpty()) {
         if (!affectedIds.contains(id)) {
           unexpectedExits.add(id + " before millis=" + System.currentTimeMillis());
@@ -289,7 +271,7 @@ public final class LocalAudit implements Closeable {
   }
 
   private void recordMemory() throws IOException {
-    for (String id : WORKERS) {
+    for (String id : processes.workerIds) {
       Optional<ProcessHandle> process = processes.findProcess(id);
       if (process.isPresent()) {
         Files.readAllLines(Path.of("/proc/" + process.get().pid() + "/status")).stream()

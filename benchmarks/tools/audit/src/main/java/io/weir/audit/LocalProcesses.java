@@ -25,6 +25,7 @@ public final class LocalProcesses implements Closeable {
   public static final List<String> BROKERS = listIds("broker", 3);
   public static final List<String> COORDINATORS = listIds("coordinator", 3);
   public static final List<String> WORKERS = listIds("worker", 3);
+  static final int ZONE_COUNT = 3;
   static final long WORKER_MEMORY_BYTES = 512L << 20;
   private static final List<String> JAVA_OPTIONS =
       List.of(
@@ -40,19 +41,42 @@ public final class LocalProcesses implements Closeable {
    * @param root the built source tree
    * @param basePort the first of 32 free ports
    * @param nodeJavaOptions more JVM options for the nodes
+   * @param zoned whether the nodes are in three zones, of which the first has a further worker
    */
-  public record Settings(Path root, Path directory, int basePort, String nodeJavaOptions) {}
+  public record Settings(
+      Path root, Path directory, int basePort, String nodeJavaOptions, boolean zoned) {
+    public Settings(Path root, Path directory, int basePort, String nodeJavaOptions) {
+      this(root, directory, basePort, nodeJavaOptions, false);
+    }
 
-  private final Settings settings;
+    Path getCurrentRelease() {
+      return root.resolve("weir-cli/target");
+    }
+
+    List<String> listProcessIds() {
+      return Stream.of(COORDINATORS, listWorkerIds(), BROKERS).flatMap(List::stream).toList();
+    }
+
+    List<String> listWorkerIds() {
+      return zoned ? listIds("worker", ZONE_COUNT + 1) : WORKERS;
+    }
+  }
+
+  final Settings settings;
+  final List<String> workerIds;
   private final Path clusterDirectory;
   private final @Nullable NetworkNamespaces network;
 
   /** The brokers, and with a {@link #network} also the nodes. */
   private final Map<String, Process> children = new ConcurrentHashMap<>();
 
+  /** By node id, the directory of a release other than that of {@link Settings#root}. */
+  private final Map<String, Path> releases = new ConcurrentHashMap<>();
+
   LocalProcesses(Settings settings, @Nullable NetworkNamespaces network) throws IOException {
     this.network = network;
     this.settings = settings;
+    this.workerIds = settings.listWorkerIds();
     this.clusterDirectory = Files.createDirectories(settings.directory()).resolve("cluster");
     for (String id : BROKERS) {
       startBroker(id);
@@ -80,7 +104,7 @@ public final class LocalProcesses implements Closeable {
             resolvePath("secret"),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
         UUID.randomUUID().toString());
-    for (String id : Stream.concat(COORDINATORS.stream(), WORKERS.stream()).toList()) {
+    for (String id : Stream.concat(COORDINATORS.stream(), workerIds.stream()).toList()) {
       startSeparateNode(id);
     }
     Polling.waitUntil(
@@ -88,7 +112,7 @@ public final class LocalProcesses implements Closeable {
         "the workers do not register",
         () -> {
           try {
-            return WORKERS.stream().allMatch(runWeir("worker", "list")::contains);
+            return workerIds.stream().allMatch(runWeir("worker", "list")::contains);
           } catch (IOException _) {
             // No coordinator leads yet.
             return false;
@@ -97,7 +121,7 @@ public final class LocalProcesses implements Closeable {
   }
 
   private void startSeparateNode(String id) throws IOException {
-    boolean worker = WORKERS.contains(id);
+    boolean worker = workerIds.contains(id);
     var arguments =
         new ArrayList<>(
             List.of(
@@ -114,6 +138,9 @@ public final class LocalProcesses implements Closeable {
               "--threads=2",
               "--worker-memory=" + (WORKER_MEMORY_BYTES >> 20) + "m"));
     }
+    if (settings.zoned()) {
+      arguments.add("--zone=zone-" + (getZoneIndex(id) + 1));
+    }
     String[] query =
         Stream.concat(arguments.stream(), Stream.of("--print-jvm-options")).toArray(String[]::new);
     var options = new ArrayList<>(runWeir(query).lines().toList());
@@ -121,7 +148,9 @@ public final class LocalProcesses implements Closeable {
         System.getenv().getOrDefault("WEIR_JAVA_OPTIONS", "") + " " + settings.nodeJavaOptions();
     Stream.of(extraOptions.split(" ", -1)).filter(each -> !each.isEmpty()).forEach(options::add);
     children.put(
-        id, startJava(id, options, "weir-cli/target", createWeirCommand(arguments), getLog(id)));
+        id,
+        startJava(
+            id, options, settings.getCurrentRelease(), createWeirCommand(arguments), getLog(id)));
   }
 
   private void startLoopbackNodes() throws IOException {
@@ -129,9 +158,8 @@ public final class LocalProcesses implements Closeable {
         "cluster",
         "start",
         "--workers",
-        "" + WORKERS.size(),
-        "--hosts",
-        "2",
+        "" + workerIds.size(),
+        settings.zoned() ? "--zones=" + ZONE_COUNT : "--hosts=2",
         "--threads",
         "2",
         "--worker-memory",
@@ -146,7 +174,7 @@ public final class LocalProcesses implements Closeable {
             List.of(
                 "job",
                 "submit",
-                settings.root().resolve("benchmarks/tools/audit/target/audit.jar").toString(),
+                getJobJar().toString(),
                 "--name",
                 AuditJob.NAME,
                 "--param",
@@ -218,7 +246,8 @@ public final class LocalProcesses implements Closeable {
 
   void startProcess(String id) throws IOException {
     if (!isChild(id)) {
-      runWeir("node", "start", "--id", id);
+      runRelease(
+          releases.getOrDefault(id, settings.getCurrentRelease()), "node", "start", "--id", id);
       return;
     }
     requireNonNull(children.get(id)).onExit().join();
@@ -231,12 +260,36 @@ public final class LocalProcesses implements Closeable {
 
   /** Returns the command's output. */
   String runWeir(String... arguments) throws IOException {
+    return runRelease(
+        releases.getOrDefault(COORDINATORS.getFirst(), settings.getCurrentRelease()), arguments);
+  }
+
+  /** Restarts a node with {@code release}, which it keeps after later faults. */
+  void restartNode(String id, Path release) throws IOException {
+    releases.put(id, release);
+    runRelease(release, "node", "restart", "--id", id);
+  }
+
+  Path getJobJar() {
+    return settings.root().resolve("benchmarks/tools/audit/target/audit.jar");
+  }
+
+  /** Returns a zone's coordinator, workers and broker. */
+  List<String> listZoneIds(int zoneIndex) {
+    return settings.listProcessIds().stream().filter(id -> getZoneIndex(id) == zoneIndex).toList();
+  }
+
+  private static int getZoneIndex(String id) {
+    return (Integer.parseInt(id.substring(id.indexOf('-') + 1)) - 1) % ZONE_COUNT;
+  }
+
+  private String runRelease(Path release, String... arguments) throws IOException {
     Path outputFile = Files.createTempFile(settings.directory(), "weir-", ".log");
     int exitCode =
         startJava(
                 NetworkNamespaces.CLIENT,
                 JAVA_OPTIONS,
-                "weir-cli/target",
+                release,
                 createWeirCommand(List.of(arguments)),
                 outputFile)
             .onExit()
@@ -255,7 +308,7 @@ public final class LocalProcesses implements Closeable {
   public void close() throws IOException {
     killProcesses(BROKERS);
     killProcesses(COORDINATORS);
-    killProcesses(WORKERS);
+    killProcesses(workerIds);
     if (network == null) {
       runWeir("cluster", "stop");
     }
@@ -319,17 +372,22 @@ public final class LocalProcesses implements Closeable {
       arguments.add("--setting=transaction.state.log.num.partitions=1");
     }
     children.put(
-        id, startJava(id, JAVA_OPTIONS, "benchmarks/gridcheck/target", arguments, getLog(id)));
+        id,
+        startJava(
+            id,
+            JAVA_OPTIONS,
+            settings.root().resolve("benchmarks/gridcheck/target"),
+            arguments,
+            getLog(id)));
   }
 
   private Process startJava(
       String id,
       List<String> javaOptions,
-      String buildDirectory,
+      Path jarDirectory,
       List<String> arguments,
       Path outputFile)
       throws IOException {
-    Path jarDirectory = settings.root().resolve(buildDirectory);
     var command = new ArrayList<String>(network == null ? List.of() : network.getCommandPrefix(id));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(javaOptions);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,10 @@ public final class Main {
               required = true,
               description = "A new directory for the processes and the trace.")
           Path directory,
-      @Option(names = "--faults", defaultValue = "200", description = "Default: 200.")
+      @Option(
+              names = "--faults",
+              defaultValue = "200",
+              description = "The number of faults and operations. Default: 200.")
           int faultCount,
       @Option(names = "--seed", defaultValue = "1", description = "Default: 1.") long seed,
       @Option(
@@ -60,21 +64,29 @@ public final class Main {
               names = "--base-port",
               defaultValue = "27000",
               description = "The first of 32 free ports. Default: 27000.")
-          int basePort)
+          int basePort,
+      @Option(
+              names = "--rolling-upgrade",
+              description =
+                  "Upgrade to the build of tests/build-next-release, back and again, between the faults.")
+          boolean rollingUpgrade)
       throws IOException {
     var settings =
         new LocalProcesses.Settings(
             Path.of(System.getProperty("weir.root")),
             Files.createDirectory(directory).toRealPath(),
             basePort,
-            "");
-    try (var audit = new LocalAudit(settings, rate, requireNonNullElse(jobParameters, List.of()))) {
+            "",
+            true);
+    List<RollingUpgrade.Step> upgradeSteps =
+        rollingUpgrade ? RollingUpgrade.buildSteps(settings) : List.of();
+    try (var audit = new LocalAudit(settings, rate, listParameters(jobParameters, true))) {
       if (backlogSeconds > 0) {
-        audit.killNodes(LocalProcesses.WORKERS);
+        audit.killNodes(settings.listWorkerIds());
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(backlogSeconds));
         audit.repairFaults();
       }
-      System.out.println(new RandomFaults(audit, seed).injectFaults(faultCount));
+      new RandomFaults(audit, seed).injectFaults(faultCount, upgradeSteps);
       return printReport(audit.finishAudit());
     }
   }
@@ -102,17 +114,22 @@ public final class Main {
               description = "Some of ${COMPLETION-CANDIDATES}. Default: all.")
           @Nullable List<RandomPartitions.Kind> kinds,
       @Option(names = "--param", paramLabel = "NAME=VALUE", description = "A job parameter.")
-          @Nullable List<String> jobParameters)
+          @Nullable List<String> jobParameters,
+      @Option(
+              names = "--extended",
+              description = "Use the zones and the whole job of the command local.")
+          boolean extended)
       throws IOException {
     var settings =
         new LocalProcesses.Settings(
             Path.of(System.getProperty("weir.root")),
             Files.createDirectory(directory).toRealPath(),
             27000,
-            "");
-    try (var network = new NetworkNamespaces(LocalAudit.PROCESS_IDS);
+            "",
+            extended);
+    try (var network = new NetworkNamespaces(settings.listProcessIds());
         var audit =
-            new LocalAudit(settings, rate, requireNonNullElse(jobParameters, List.of()), network)) {
+            new LocalAudit(settings, rate, listParameters(jobParameters, extended), network)) {
       new RandomPartitions(audit, network, seed)
           .injectFaults(
               requireNonNullElse(kinds, List.of(RandomPartitions.Kind.values())), faultCount);
@@ -138,7 +155,9 @@ public final class Main {
               names = "--rate",
               defaultValue = "10000",
               description = "Input records per second. Default: 10000.")
-          int rate)
+          int rate,
+      @Option(names = "--extended", description = "The job has the parameter extended=true.")
+          boolean extended)
       throws IOException {
     try (var trace = new Trace(Files.createDirectory(directory));
         var recorder =
@@ -147,7 +166,8 @@ public final class Main {
                 ApiClient.getHttpUrls(coordinators.values()),
                 new ClusterSecret(Files.readString(secretFile)),
                 trace,
-                rate)) {
+                rate,
+                extended)) {
       Polling.waitUntil(
           Duration.ofDays(1), "no file named stop", () -> Files.exists(directory.resolve("stop")));
       recorder.finishLoad(Duration.ofMinutes(4));
@@ -177,6 +197,12 @@ public final class Main {
       }
     }
     return printReport(TraceChecker.checkTrace(trace, clockErrorMillis));
+  }
+
+  private static List<String> listParameters(@Nullable List<String> options, boolean extended) {
+    var parameters = new ArrayList<>(requireNonNullElse(options, List.of()));
+    parameters.add(AuditJob.EXTENDED_PARAMETER + "=" + extended);
+    return parameters;
   }
 
   private static int printReport(Report report) {

@@ -6,12 +6,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Checks that the visible output is that of one failure-free run (P2), in order (P3). */
 final class OutputChecker {
   private static final String CORRECT = "P2 a record is correct";
-  private static final String COMPLETE = "P2 no record is missing";
+  static final String COMPLETE = "P2 no record is missing";
+  private static final String WINDOW_CORRECT = "P2 a window is its key's next one, and correct";
 
   private final InputModel input;
   private final Report report;
@@ -43,19 +45,41 @@ final class OutputChecker {
         Rows.Windowed.class,
         Rows.Windowed::key,
         input.keyWindows,
-        input.keyWindows::createWindowedRow);
+        input.keyWindows::createWindowedRow,
+        WINDOW_CORRECT,
+        row -> row);
     checkWindows(
         trace,
         Rows.Combined.class,
         Rows.Combined::group,
         input.groupWindows,
-        input.groupWindows::createCombinedRow);
+        input.groupWindows::createCombinedRow,
+        WINDOW_CORRECT,
+        row -> row);
     checkJoins(trace);
     var unkeyed = new Coverage(false);
     trace.readRows(
         Rows.Unkeyed.class,
         (row, _) -> unkeyed.addRecord(row, row.key(), row.partition(), row.offset()));
     unkeyed.checkCompleteness(Rows.Unkeyed.class);
+  }
+
+  void checkSpeculation(Trace trace) throws IOException {
+    checkWindows(
+        trace,
+        Rows.Speculated.class,
+        Rows.Speculated::key,
+        input.speculatedWindows,
+        input.speculatedWindows::createWindowedRow,
+        "P2 speculation changes neither a window's result nor its state",
+        row -> new Rows.Windowed(row.key(), row.start(), row.total(), row.historyHash()));
+    trace.readRows(
+        Rows.Speculated.class,
+        (row, _) -> {
+          if (row.callMillis() < row.start() + AuditJob.WINDOW_MILLIS + AuditJob.LATENESS_MILLIS) {
+            report.addCount("results that were computed before their window could close");
+          }
+        });
   }
 
   private <R extends Record & Rows.Read> void checkReads(Trace trace, Class<R> type)
@@ -104,13 +128,18 @@ final class OutputChecker {
     broadcast.checkCompleteness(Rows.Broadcast.class);
   }
 
-  /** {@code createExpectedRow} takes a key and the index of one of its windows. */
+  /**
+   * {@code createExpectedRow} takes a key and the index of one of its windows. Its result is
+   * compared with that of {@code selectResult}.
+   */
   private <R extends Record> void checkWindows(
       Trace trace,
       Class<R> type,
       ToLongFunction<R> keyFunction,
       WindowModel windows,
-      BiFunction<Integer, Integer, R> createExpectedRow)
+      BiFunction<Integer, Integer, Record> createExpectedRow,
+      String rule,
+      Function<R, Record> selectResult)
       throws IOException {
     var visibleCounts = new int[windows.getKeyCount()];
     trace.readRows(
@@ -119,9 +148,9 @@ final class OutputChecker {
           int key = Math.floorMod(keyFunction.applyAsLong(row), visibleCounts.length);
           int index = visibleCounts[key]++;
           report.checkRule(
-              "P2 a window is its key's next one, and correct",
+              rule,
               index < windows.getWindowCount(key)
-                  && createExpectedRow.apply(key, index).equals(row),
+                  && createExpectedRow.apply(key, index).equals(selectResult.apply(row)),
               row::toString);
         });
     for (int index = 0; index < visibleCounts.length; index++) {

@@ -2,21 +2,23 @@ package io.weir.audit;
 
 import static io.weir.audit.LocalProcesses.BROKERS;
 import static io.weir.audit.LocalProcesses.COORDINATORS;
-import static io.weir.audit.LocalProcesses.WORKERS;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Injects seeded faults in rounds. A third of the faults overlap the previous one or its recovery.
+ * Injects seeded faults and operations in rounds. A round has faults that can overlap, one of
+ * {@link IsolatedFaults}, or one of {@link Operations}.
  */
 final class RandomFaults {
   /** What can happen. */
@@ -37,63 +39,104 @@ final class RandomFaults {
 
   private final LocalAudit audit;
   private final Random random;
-  private final Map<Kind, Integer> counts = new EnumMap<>(Kind.class);
-  private int faultCount;
-  private int roundCount;
+  private final IsolatedFaults isolatedFaults;
+  private final Operations operations;
+  private final Deque<IsolatedFaults.Kind> pendingFaults = new ArrayDeque<>();
+  private final Deque<Operations.Kind> pendingOperations = new ArrayDeque<>();
+  private int eventCount;
 
   RandomFaults(LocalAudit audit, long seed) {
     this.audit = audit;
     this.random = new Random(seed);
+    isolatedFaults = new IsolatedFaults(audit, random);
+    operations = new Operations(audit, random);
   }
 
-  /** Returns the number of faults of each kind. */
-  Map<Kind, Integer> injectFaults(int minFaultCount) throws IOException {
-    while (faultCount < minFaultCount) {
-      // One coordinator in a round may lose data, so that a majority keeps its log.
-      String damagedId = random.nextBoolean() ? audit.getLeaderId() : drawElement(COORDINATORS);
-      boolean last = false;
-      for (boolean first = true; !last; first = false) {
-        last = random.nextInt(3) > 0;
-        injectFault(damagedId, first && last);
-        sleepUpTo(last ? 1 << (10 + random.nextInt(4)) : 1 << random.nextInt(12));
+  /** Spreads the {@code upgradeSteps} evenly over the rounds. */
+  void injectFaults(int minEventCount, List<RollingUpgrade.Step> upgradeSteps) throws IOException {
+    int stepCount = 0;
+    while (eventCount < minEventCount || stepCount < upgradeSteps.size()) {
+      if (stepCount < upgradeSteps.size()
+          && eventCount * (upgradeSteps.size() + 1) >= minEventCount * (stepCount + 1)) {
+        RollingUpgrade.Step step = upgradeSteps.get(stepCount++);
+        logEvent("operation ROLLING_UPGRADE", step.name());
+        operations.checkSuccess(step.name(), step.createCommand().apply(audit.processes));
+      } else {
+        switch (random.nextInt(3)) {
+          case 0 -> injectOverlappingFaults();
+          case 1 -> {
+            IsolatedFaults.Kind kind = drawNext(pendingFaults, IsolatedFaults.Kind.values());
+            logEvent("fault " + kind, "");
+            isolatedFaults.injectFault(kind);
+          }
+          default -> runOperation();
+        }
       }
       long startNanos = System.nanoTime();
       audit.repairFaults();
       System.out.printf(
           "%s fresh output after %d ms%n",
           Instant.now(), Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
-      if (random.nextInt(15) == 0) {
-        rescaleJob();
-      }
-      if (++roundCount % 4 == 0) {
-        regroupSinks(roundCount / 4 % AuditJob.LAYOUTS.size());
-      }
-      if (roundCount % 10 == 5) {
-        audit.resubmitFromPinnedSavepoint("savepoint-" + roundCount);
-        System.out.printf("%s resubmitted from a pinned savepoint%n", Instant.now());
-      }
       sleepUpTo(1000);
     }
-    return counts;
   }
 
-  private void injectFault(String coordinatorId, boolean isolated) throws IOException {
-    Kind kind =
-        random.nextInt(4) == 0
-            ? drawElement(List.of(Kind.KILL_WORKER, Kind.KILL_COORDINATOR))
-            : drawElement(List.of(Kind.values()));
-    String workerId = drawElement(WORKERS);
+  /** A third of the faults overlap the previous one or its recovery. */
+  private void injectOverlappingFaults() throws IOException {
+    // One coordinator in a round may lose data, so that a majority keeps its log.
+    String damagedId = drawCoordinator();
+    boolean last = false;
+    while (!last) {
+      last = random.nextInt(3) > 0;
+      injectFault(
+          random.nextInt(6) == 0
+              ? drawElement(List.of(Kind.KILL_WORKER, Kind.KILL_COORDINATOR))
+              : drawElement(List.of(Kind.values())),
+          damagedId);
+      sleepUpTo(last ? 1 << (10 + random.nextInt(4)) : 1 << random.nextInt(12));
+    }
+  }
+
+  private void runOperation() throws IOException {
+    Operations.Kind kind = drawNext(pendingOperations, Operations.Kind.values());
+    logEvent("operation " + kind, "");
+    Operations.Command command = operations.createCommand(kind);
+    if (!kind.isInterruptible() || random.nextInt(3) > 0) {
+      operations.checkSuccess(kind.name(), command);
+      return;
+    }
+    CompletableFuture<Optional<String>> refusal =
+        CompletableFuture.supplyAsync(
+            () -> Operations.runCommand(command), Thread.ofVirtual()::start);
+    sleepUpTo(5000);
+    injectFault(
+        drawElement(
+            List.of(
+                Kind.KILL_WORKER,
+                Kind.KILL_COORDINATOR,
+                Kind.PAUSE_WORKER,
+                Kind.PAUSE_COORDINATOR,
+                Kind.STORE_OUTAGE)),
+        drawCoordinator());
+    sleepUpTo(4000);
+    audit.endFaults();
+    audit.report.addCount(
+        "operations with a fault that " + (refusal.join().isEmpty() ? "succeeded" : "failed"));
+  }
+
+  private void injectFault(Kind kind, String coordinatorId) throws IOException {
+    String workerId = drawElement(audit.processes.workerIds);
     String nodeId = random.nextBoolean() ? workerId : coordinatorId;
     LocalAudit.Disk disk = drawElement(List.of(LocalAudit.Disk.values()));
-    counts.merge(kind, 1, Integer::sum);
-    System.out.printf(
-        "%s fault=%d %s worker=%s coordinator=%s node=%s disk=%s%n",
-        Instant.now(), ++faultCount, kind, workerId, coordinatorId, nodeId, disk);
+    logEvent(
+        "fault " + kind,
+        "worker=%s coordinator=%s node=%s disk=%s"
+            .formatted(workerId, coordinatorId, nodeId, disk));
     switch (kind) {
       case KILL_WORKER -> audit.killNode(workerId, disk);
       case KILL_COORDINATOR -> audit.killNode(coordinatorId, disk);
-      case PAUSE_WORKER -> audit.pauseProcess(workerId);
-      case PAUSE_COORDINATOR -> audit.pauseProcess(coordinatorId);
+      case PAUSE_WORKER -> audit.pauseProcesses(List.of(workerId));
+      case PAUSE_COORDINATOR -> audit.pauseProcesses(List.of(coordinatorId));
       case LOSE_MAJORITY -> {
         var ids = new ArrayList<>(COORDINATORS);
         Collections.shuffle(ids, random);
@@ -101,14 +144,10 @@ final class RandomFaults {
             ids.subList(0, 2 + random.nextInt(2)),
             random.nextBoolean(),
             Duration.ofSeconds(5),
-            isolated);
+            false);
       }
       case KILL_BROKER -> audit.killNodes(drawBrokers());
-      case PAUSE_BROKER -> {
-        for (String id : drawBrokers()) {
-          audit.pauseProcess(id);
-        }
-      }
+      case PAUSE_BROKER -> audit.pauseProcesses(drawBrokers());
       case STORE_OUTAGE -> audit.removeStore();
       case STORE_COPY -> audit.replaceStoreByCopy();
       case FULL_DISK -> audit.fillDisk(nodeId);
@@ -128,23 +167,23 @@ final class RandomFaults {
     return ids;
   }
 
-  private void rescaleJob() {
-    int parallelism = 3 + random.nextInt(6);
-    try {
-      audit.rescaleJob(parallelism);
-      System.out.printf("%s rescaled to parallelism=%d%n", Instant.now(), parallelism);
-    } catch (IOException exception) {
-      System.out.printf("%s not rescaled: %s%n", Instant.now(), exception.getMessage());
-    }
+  private String drawCoordinator() {
+    return random.nextBoolean() ? audit.getLeaderId() : drawElement(COORDINATORS);
   }
 
-  private void regroupSinks(int layoutIndex) {
-    try {
-      audit.regroupSinks(layoutIndex);
-      System.out.printf("%s regrouped to layout=%d%n", Instant.now(), layoutIndex);
-    } catch (IOException exception) {
-      System.out.printf("%s not regrouped: %s%n", Instant.now(), exception.getMessage());
+  /** Draws without replacement, so that a short run has each of the {@code values}. */
+  private <T> T drawNext(Deque<T> pending, T[] values) {
+    if (pending.isEmpty()) {
+      var shuffled = new ArrayList<>(List.of(values));
+      Collections.shuffle(shuffled, random);
+      pending.addAll(shuffled);
     }
+    return pending.remove();
+  }
+
+  private void logEvent(String name, String details) {
+    audit.report.addCount(name);
+    System.out.printf("%s event=%d %s %s%n", Instant.now(), ++eventCount, name, details);
   }
 
   private void sleepUpTo(int millis) {

@@ -2,7 +2,6 @@ package io.weir.audit;
 
 import static io.weir.audit.LocalProcesses.BROKERS;
 import static io.weir.audit.LocalProcesses.COORDINATORS;
-import static io.weir.audit.LocalProcesses.WORKERS;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -20,7 +19,9 @@ final class RandomPartitions {
     BROKER_FROM_KAFKA,
     WORKER,
     LEADER,
-    ONE_WAY
+    ONE_WAY,
+    ZONE,
+    SMALL_REGION
   }
 
   /** Longer than Kafka takes to elect a controller and fence a broker. */
@@ -34,21 +35,26 @@ final class RandomPartitions {
   private final LocalAudit audit;
   private final NetworkNamespaces network;
   private final Random random;
+  private final IsolatedFaults isolatedFaults;
 
   RandomPartitions(LocalAudit audit, NetworkNamespaces network, long seed) {
     this.audit = audit;
     this.network = network;
     this.random = new Random(seed);
+    isolatedFaults = new IsolatedFaults(audit, random);
   }
 
   void injectFaults(List<Kind> kinds, int faultCount) throws IOException {
     for (int index = 1; index <= faultCount; index++) {
       Kind kind = drawElement(kinds);
       List<String> broker = List.of(audit.fetchTransactionCoordinatorId());
-      List<String> worker = List.of(drawElement(WORKERS));
+      List<String> worker = List.of(drawElement(audit.processes.workerIds));
       System.out.printf(
           "%s fault=%d %s broker=%s worker=%s%n", Instant.now(), index, kind, broker, worker);
+      audit.report.addCount("fault " + kind);
       switch (kind) {
+        case ZONE -> isolatedFaults.injectZoneLoss(network::isolateProcesses);
+        case SMALL_REGION -> isolatedFaults.injectFailover(this::cutFromOtherNodes, false);
         case RACK -> isolateRack(broker, worker);
         case BROKER_FROM_KAFKA -> {
           network.cutLinks(broker, BROKERS.stream().filter(id -> !broker.contains(id)).toList());
@@ -85,6 +91,15 @@ final class RandomPartitions {
     audit.waitForFreshOutput();
     network.restoreLinks(worker, BROKERS);
     interruptCommits();
+  }
+
+  /** The workers still reach Kafka and the store, so only fencing keeps them from publishing. */
+  private void cutFromOtherNodes(List<String> ids) throws IOException {
+    network.cutLinks(
+        ids,
+        Stream.concat(COORDINATORS.stream(), audit.processes.workerIds.stream())
+            .filter(id -> !ids.contains(id))
+            .toList());
   }
 
   private void isolateProcesses(List<String> ids) throws IOException {

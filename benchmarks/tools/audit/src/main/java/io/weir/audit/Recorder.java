@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.weir.http.ApiClient;
 import io.weir.network.ClusterSecret;
 import java.io.Closeable;
@@ -14,13 +15,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -37,21 +38,28 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * It is an ordinary client of Kafka and of the HTTP API.
  */
 final class Recorder implements Closeable {
-  private static final Map<String, Class<? extends Record>> OUTPUT_TYPES =
-      Stream.<Class<? extends Record>>of(
-              Rows.Routed.class,
-              Rows.Regional.class,
-              Rows.Running.class,
-              Rows.Chained.class,
-              Rows.Windowed.class,
-              Rows.Joined.class,
-              Rows.Broadcast.class,
-              Rows.Unkeyed.class,
-              Rows.Combined.class)
-          .collect(Collectors.toMap(AuditJob::getTopic, type -> type));
+  private static final List<Class<? extends Record>> BASIC_TYPES =
+      List.of(
+          Rows.Routed.class,
+          Rows.Regional.class,
+          Rows.Running.class,
+          Rows.Chained.class,
+          Rows.Windowed.class,
+          Rows.Joined.class,
+          Rows.Broadcast.class,
+          Rows.Unkeyed.class,
+          Rows.Combined.class);
+  private static final List<Class<? extends Record>> READING_TYPES =
+      List.of(
+          Rows.Daily.class,
+          Rows.Monthly.class,
+          Rows.Expiring.class,
+          Rows.Called.class,
+          Rows.Timed.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
   private final Trace trace;
+  private final Map<String, Class<? extends Record>> outputTypes;
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final LoadGenerator load;
@@ -62,7 +70,9 @@ final class Recorder implements Closeable {
   private volatile long outputCount;
   private volatile long acknowledgedCount;
   private volatile long chainedCount;
-  private volatile int workerCount;
+  private volatile long regionalMillis;
+  private volatile long secondAttemptStartMillis;
+  private volatile JsonNode latestStatus = MissingNode.getInstance();
   private volatile int leaderIndex;
 
   /** Creates the topics, and starts. */
@@ -71,33 +81,45 @@ final class Recorder implements Closeable {
       List<String> coordinatorUrls,
       ClusterSecret secret,
       Trace trace,
-      int recordsPerSecond) {
+      int recordsPerSecond,
+      boolean extended) {
     this.trace = trace;
     Map<String, Object> settings =
         Map.of("bootstrap.servers", bootstrapServers, "enable.metrics.push", false);
     var adminSettings = new HashMap<>(settings);
     adminSettings.put("default.api.timeout.ms", 240_000);
     admin = Admin.create(adminSettings);
+    var types = new ArrayList<>(BASIC_TYPES);
+    var partitionCounts =
+        new HashMap<>(
+            Map.of(
+                AuditJob.INPUT_TOPIC,
+                AuditJob.PARTITION_COUNT,
+                AuditJob.VERSION_TOPIC,
+                AuditJob.VERSION_PARTITION_COUNT));
+    if (extended) {
+      types.add(Rows.Speculated.class);
+      types.addAll(READING_TYPES);
+      partitionCounts.put(ExtendedGraph.READING_TOPIC, ExtendedGraph.READING_PARTITION_COUNT);
+    }
+    outputTypes = types.stream().collect(Collectors.toMap(AuditJob::getTopic, type -> type));
+    outputTypes.keySet().forEach(topic -> partitionCounts.put(topic, AuditJob.PARTITION_COUNT));
     admin
         .createTopics(
-            Stream.concat(
-                    Stream.of(AuditJob.INPUT_TOPIC, AuditJob.VERSION_TOPIC),
-                    OUTPUT_TYPES.keySet().stream())
+            partitionCounts.entrySet().stream()
                 .map(
                     topic ->
                         new NewTopic(
-                            topic,
-                            topic.equals(AuditJob.VERSION_TOPIC)
-                                ? AuditJob.VERSION_PARTITION_COUNT
-                                : AuditJob.PARTITION_COUNT,
+                            topic.getKey(),
+                            topic.getValue(),
                             CreateTopicsRequest.NO_REPLICATION_FACTOR))
                 .toList())
         .all()
         .toCompletionStage()
         .toCompletableFuture()
         .join();
-    consumer = openConsumer(settings);
-    load = new LoadGenerator(settings, trace, recordsPerSecond);
+    consumer = openConsumer(settings, outputTypes.keySet());
+    load = new LoadGenerator(settings, trace, recordsPerSecond, extended);
     loadLoop = startLoop(() -> loadStopped, Duration.ofMillis(5), load::sendDueRecords);
     observerLoops.add(startLoop(() -> closed, Duration.ZERO, this::recordOutput));
     observerLoops.add(startLoop(() -> closed, SAMPLE_INTERVAL, this::recordAcknowledgments));
@@ -117,7 +139,30 @@ final class Recorder implements Closeable {
 
   /** Returns the number of workers with tasks in the latest status. */
   int getWorkerCount() {
-    return workerCount;
+    JsonNode status = latestStatus;
+    return status.path("state").asText().equals("RUNNING")
+        ? status.path("worker_count").asInt()
+        : 0;
+  }
+
+  /** Returns the second region's part of the latest status. */
+  JsonNode getSecondRegion() {
+    return latestStatus
+        .path("regions")
+        .valueStream()
+        .filter(region -> region.path("name").asText().equals(AuditJob.SECOND_REGION))
+        .findFirst()
+        .orElse(MissingNode.getInstance());
+  }
+
+  /** Returns for how long the second region has run its attempt. */
+  long getSecondAttemptMillis() {
+    return System.currentTimeMillis() - secondAttemptStartMillis;
+  }
+
+  /** Returns the latest time of a read whose output the second region has published. */
+  long getRegionalReadMillis() {
+    return regionalMillis;
   }
 
   /** Returns the index of the coordinator that answered last. */
@@ -138,14 +183,15 @@ final class Recorder implements Closeable {
   }
 
   /** Ends the load, and waits up to {@code timeout} for its output and acknowledgments. */
-  void finishLoad(Duration timeout) {
+  void finishLoad(Duration timeout) throws IOException {
     loadStopped = true;
     loadLoop.join();
     load.finishInput();
     long endNanos = System.nanoTime() + timeout.toNanos();
     while (System.nanoTime() - endNanos < 0
         && (outputCount < load.getExpectedOutputCount()
-            || acknowledgedCount < load.getOffsetCount())) {
+            || acknowledgedCount < load.getOffsetCount()
+            || lacksReadingOutput())) {
       LockSupport.parkNanos(SAMPLE_INTERVAL.toNanos());
     }
     // Duplicates may follow.
@@ -162,15 +208,25 @@ final class Recorder implements Closeable {
     consumer.close();
   }
 
+  private boolean lacksReadingOutput() throws IOException {
+    trace.flushRows();
+    var report = new Report();
+    new ReadingChecker(trace, report, 0).checkOutput();
+    return report.listViolatedRules().contains(OutputChecker.COMPLETE);
+  }
+
   private void recordOutput() {
     long count = outputCount;
     long chainedTotal = chainedCount;
     for (ConsumerRecord<byte[], byte[]> record : consumer.poll(SAMPLE_INTERVAL)) {
       Record row =
           Rows.decodeRow(
-              requireNonNull(OUTPUT_TYPES.get(record.topic())), ByteBuffer.wrap(record.value()));
+              requireNonNull(outputTypes.get(record.topic())), ByteBuffer.wrap(record.value()));
       trace.appendRow(row);
-      count++;
+      count += READING_TYPES.contains(row.getClass()) ? 0 : 1;
+      if (row instanceof Rows.Regional regional && regional.readMillis() > regionalMillis) {
+        regionalMillis = regional.readMillis();
+      }
       chainedTotal += row instanceof Rows.Chained ? 1 : 0;
     }
     outputCount = count;
@@ -223,10 +279,12 @@ final class Recorder implements Closeable {
                   creditExcessBytes,
                   region.required("name").asText().equals(AuditJob.SECOND_REGION) ? 1 : 0));
         }
-        workerCount =
-            status.required("state").asText().equals("RUNNING")
-                ? status.required("worker_count").asInt()
-                : 0;
+        JsonNode previousAttempt = getSecondRegion().path("attempt");
+        latestStatus = status;
+        if (!getSecondRegion().path("attempt").equals(previousAttempt)
+            || !getSecondRegion().path("state").asText().equals("RUNNING")) {
+          secondAttemptStartMillis = System.currentTimeMillis();
+        }
         leaderIndex = nodeIndex;
       }
     } catch (IOException | IllegalArgumentException _) {
@@ -234,7 +292,8 @@ final class Recorder implements Closeable {
     }
   }
 
-  private static KafkaConsumer<byte[], byte[]> openConsumer(Map<String, Object> kafkaSettings) {
+  private static KafkaConsumer<byte[], byte[]> openConsumer(
+      Map<String, Object> kafkaSettings, Set<String> topics) {
     var settings = new HashMap<>(kafkaSettings);
     settings.putAll(
         Map.of(
@@ -249,7 +308,7 @@ final class Recorder implements Closeable {
     var consumer =
         new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     consumer.assign(
-        OUTPUT_TYPES.keySet().stream()
+        topics.stream()
             .flatMap(
                 topic ->
                     IntStream.range(0, AuditJob.PARTITION_COUNT)

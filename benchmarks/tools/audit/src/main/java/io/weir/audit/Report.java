@@ -17,6 +17,12 @@ public final class Report {
   }
 
   private final Map<String, Rule> rules = new TreeMap<>();
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  /** Counts an event that shows what the audit has covered. */
+  void addCount(String name) {
+    counts.merge(name, 1L, Long::sum);
+  }
 
   void checkRule(String name, boolean satisfied, Supplier<String> description) {
     Rule rule = rules.computeIfAbsent(name, _ -> new Rule());
@@ -43,10 +49,11 @@ public final class Report {
     rules.forEach(
         (name, rule) -> {
           text.append(
-              "%-64s checkCount=%d violationCount=%d%n"
+              "%-68s checkCount=%d violationCount=%d%n"
                   .formatted(name, rule.checkCount, rule.violationCount));
           rule.examples.forEach(example -> text.append("    ").append(example).append('\n'));
         });
+    counts.forEach((name, count) -> text.append("%-68s count=%d%n".formatted(name, count)));
     return text.toString();
   }
 }

@@ -64,6 +64,27 @@ final class Rows {
   /** Output for each window of a group, whose accumulators the source's tasks combine. */
   record Combined(long group, long start, long total, long count) {}
 
+  /** An {@link ExtendedGraph.Reading} that the broker has confirmed. */
+  record WrittenReading(long key, long offset, long item, long amount, long time) {}
+
+  /** Like {@link Windowed}, with the time of the call that computed it. */
+  record Speculated(long key, long start, long total, long historyHash, long callMillis) {}
+
+  /** The result for a calendar day. {@code isFinal} is 0 for an early one. */
+  record Daily(long key, long start, long end, long total, long count, long isFinal) {}
+
+  /** The sum of a calendar month's days. */
+  record Monthly(long key, long start, long end, long total, long count) {}
+
+  /** Output for each reading, with its item's entry in an expiring map, and that map's size. */
+  record Expiring(long key, long offset, long previousOffset, long size) {}
+
+  /** The result of a reading's asynchronous call. */
+  record Called(long key, long offset, long amount) {}
+
+  /** A reading with the time of its timer, or that timer's firing if {@code firedMillis} is set. */
+  record Timed(long key, long offset, long deadlineMillis, long firedMillis) {}
+
   /** An offset of the job's consumer group. */
   record Acknowledged(long partition, long nextOffset) {}
 
@@ -79,8 +100,37 @@ final class Rows {
       long creditExcessBytes,
       long regionIndex) {}
 
-  /** A time without a coordinator majority. {@code isolated} is 1 if no other fault overlapped. */
-  record Outage(long startMillis, long endMillis, long isolated) {}
+  /** A time throughout which a fault lasted. */
+  interface Interval {
+    long startMillis();
+
+    long endMillis();
+  }
+
+  /**
+   * A time without a coordinator majority. {@code isolated} is 1 if no other fault overlapped, and
+   * no tasks were due to move.
+   */
+  record Outage(long startMillis, long endMillis, long isolated) implements Interval {}
+
+  /** An {@link Outage} without another fault, which is long enough to check each record's flow. */
+  record LongOutage(long startMillis, long endMillis) implements Interval {}
+
+  /** A time without the nodes and the broker of one zone, and without another fault. */
+  record ZoneLoss(long startMillis, long endMillis) implements Interval {}
+
+  /** A time without the store, and without another fault. */
+  record StoreOutage(long startMillis, long endMillis) implements Interval {}
+
+  /**
+   * A time without the second region's worker. {@code standbyIndex} is that of the worker that was
+   * its standby, or -1, and {@code successorIndex} that of the worker that then ran the region.
+   */
+  record Failover(long startMillis, long endMillis, long standbyIndex, long successorIndex)
+      implements Interval {}
+
+  /** States that the region with {@code regionIndex} has a checkpoint log. */
+  record CheckpointLog(long regionIndex) {}
 
   /** A worker's peak resident memory, and its {@code --worker-memory}. */
   record Memory(long residentBytes, long limitBytes) {}

@@ -11,7 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 
@@ -41,6 +43,7 @@ final class Trace implements Closeable {
             new DataOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(getFile(row.getClass()))));
         output.writeInt(FORMAT_VERSION);
+        output.flush();
         outputs.put(row.getClass(), output);
       }
       output.writeLong(observedMillis);
@@ -50,7 +53,19 @@ final class Trace implements Closeable {
     }
   }
 
-  /** Passes each row of a closed trace to {@code consumer}, with the time of its observation. */
+  synchronized void flushRows() throws IOException {
+    for (DataOutputStream output : outputs.values()) {
+      output.flush();
+    }
+  }
+
+  <R extends Record> List<R> listRows(Class<R> type) throws IOException {
+    var rows = new ArrayList<R>();
+    readRows(type, (row, _) -> rows.add(row));
+    return rows;
+  }
+
+  /** Passes each flushed row to {@code consumer}, with the time of its observation. */
   <R extends Record> void readRows(Class<R> type, ObjLongConsumer<R> consumer) throws IOException {
     if (!Files.exists(getFile(type))) {
       return;

@@ -23,7 +23,7 @@ final class TraceCheckerTest {
   private static final long SECOND_CHECKSUM = AuditJob.extendChecksum(FIRST_CHECKSUM, 1, 7);
 
   /** Two records of key 8. The second is written during an outage from 1000 to 4000 ms. */
-  private static final List<Observation> CORRECT_TRACE =
+  static final List<Observation> CORRECT_TRACE =
       List.of(
           new Observation(new Rows.Routed(8, 0, 0, 110), 500),
           new Observation(new Rows.Routed(8, 0, 1, 2510), 4500),

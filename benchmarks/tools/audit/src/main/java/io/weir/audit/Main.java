@@ -47,6 +47,11 @@ public final class Main {
               defaultValue = "200",
               description = "The number of faults and operations. Default: 200.")
           int faultCount,
+      @Option(
+              names = "--max-minutes",
+              defaultValue = "1440",
+              description = "End the faults earlier, after this time. Default: 1440.")
+          int maxMinutes,
       @Option(names = "--seed", defaultValue = "1", description = "Default: 1.") long seed,
       @Option(
               names = "--rate",
@@ -86,7 +91,8 @@ public final class Main {
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(backlogSeconds));
         audit.repairFaults();
       }
-      new RandomFaults(audit, seed).injectFaults(faultCount, upgradeSteps);
+      new RandomFaults(audit, seed)
+          .injectFaults(faultCount, Duration.ofMinutes(maxMinutes), upgradeSteps);
       return printReport(audit.finishAudit());
     }
   }

@@ -52,15 +52,26 @@ final class RandomFaults {
     operations = new Operations(audit, random);
   }
 
-  /** Spreads the {@code upgradeSteps} evenly over the rounds. */
-  void injectFaults(int minEventCount, List<RollingUpgrade.Step> upgradeSteps) throws IOException {
+  /**
+   * Ends after {@code minEventCount} faults and operations, or after {@code maxDuration}. Spreads
+   * the {@code upgradeSteps} evenly over the rounds.
+   */
+  void injectFaults(int minEventCount, Duration maxDuration, List<RollingUpgrade.Step> upgradeSteps)
+      throws IOException {
+    Instant start = Instant.now();
     int stepCount = 0;
-    while (eventCount < minEventCount || stepCount < upgradeSteps.size()) {
+    while (true) {
+      double progress =
+          Math.max(
+              minEventCount == 0 ? 1 : (double) eventCount / minEventCount,
+              (double) Duration.between(start, Instant.now()).toMillis() / maxDuration.toMillis());
       if (stepCount < upgradeSteps.size()
-          && eventCount * (upgradeSteps.size() + 1) >= minEventCount * (stepCount + 1)) {
+          && progress * (upgradeSteps.size() + 1) >= stepCount + 1) {
         RollingUpgrade.Step step = upgradeSteps.get(stepCount++);
         logEvent("operation ROLLING_UPGRADE", step.name());
         operations.checkSuccess(step.name(), step.createCommand().apply(audit.processes));
+      } else if (progress >= 1) {
+        return;
       } else {
         switch (random.nextInt(3)) {
           case 0 -> injectOverlappingFaults();

@@ -5,6 +5,8 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -140,6 +142,26 @@ final class SimulatedCheckpointLogs {
         throw exception;
       }
       append.run();
+    }
+
+    /** Any subset of a failed call's objects can take effect, in any order. */
+    @Override
+    public void appendObjects(Iterator<Map.Entry<String, byte[]>> objects, long timeoutMillis)
+        throws IOException {
+      var shuffled = new ArrayList<Map.Entry<String, byte[]>>();
+      objects.forEachRemaining(shuffled::add);
+      Collections.shuffle(shuffled, queue.random);
+      IOException failure = null;
+      for (Map.Entry<String, byte[]> object : shuffled) {
+        try {
+          appendObject(object.getKey(), object.getValue(), timeoutMillis);
+        } catch (IOException exception) {
+          failure = exception;
+        }
+      }
+      if (failure != null) {
+        throw failure;
+      }
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.weir.api.transport;
 
 import java.io.IOException;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -26,6 +28,19 @@ public interface CheckpointLog extends AutoCloseable {
 
   /** Returns once the object is durable. A failed append may still take effect. */
   void appendObject(String name, byte[] content, long timeoutMillis) throws IOException;
+
+  /**
+   * Appends contents under their names in any order, and returns once all are durable. {@code
+   * timeoutMillis} limits the wait for each next one. After a failure, any of them may take effect.
+   * A log whose appends wait for round trips should overlap them.
+   */
+  default void appendObjects(Iterator<Map.Entry<String, byte[]>> objects, long timeoutMillis)
+      throws IOException {
+    while (objects.hasNext()) {
+      Map.Entry<String, byte[]> object = objects.next();
+      appendObject(object.getKey(), object.getValue(), timeoutMillis);
+    }
+  }
 
   /** Passes the name and the content of each object in {@code range} to {@code visitor}. */
   void readObjects(Range range, BiConsumer<String, byte[]> visitor) throws IOException;

@@ -8,7 +8,9 @@ import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,13 +127,15 @@ final class BoundLog {
     }
     int fragmentCount = Math.ceilDiv(record.length, fragmentBytes);
     try {
-      for (int index = 0; index < fragmentCount; index++) {
-        int start = index * fragmentBytes;
-        log.appendObject(
-            new FragmentName(objectName, firstId, index, fragmentCount).formatName(),
-            Arrays.copyOfRange(record, start, Math.min(record.length, start + fragmentBytes)),
-            timeoutMillis);
-      }
+      log.appendObjects(
+          IntStream.range(0, fragmentCount)
+              .mapToObj(
+                  index ->
+                      Map.entry(
+                          new FragmentName(objectName, firstId, index, fragmentCount).formatName(),
+                          copyFragment(record, index)))
+              .iterator(),
+          timeoutMillis);
     } catch (IOException | RuntimeException exception) {
       finishWithFailure(Health.SUSPECTED, exception);
       return false;
@@ -148,6 +152,11 @@ final class BoundLog {
     if (!busy) {
       scheduler.executeBlocking(log::close);
     }
+  }
+
+  private byte[] copyFragment(byte[] record, int index) {
+    int start = index * fragmentBytes;
+    return Arrays.copyOfRange(record, start, Math.min(record.length, start + fragmentBytes));
   }
 
   private void startBinding() {

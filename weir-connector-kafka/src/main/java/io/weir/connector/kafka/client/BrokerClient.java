@@ -108,6 +108,21 @@ public final class BrokerClient implements AutoCloseable {
     startFallibleRequest(node, request, outcome -> handler.handleResponse(outcome.getResponse()));
   }
 
+  /**
+   * Like {@link #startRequest}, on the client's own connection with that index, of which 0 is {@link
+   * Route#DATA}. A broker handles only one request of a connection at a time.
+   */
+  public <R extends AbstractResponse> void startParallelRequest(
+      Node node,
+      int connectionIndex,
+      AbstractRequest.Builder<?> request,
+      ResponseHandler<R> handler) {
+    completions.add(
+        new Completion(
+            connections.startRequest(node, Route.DATA, connectionIndex, request),
+            outcome -> handler.handleResponse(outcome.getResponse())));
+  }
+
   /** Starts a request whose handler also receives its failure. */
   public void startFallibleRequest(
       Node node, AbstractRequest.Builder<?> request, ResponseHandler<PendingRequest> handler) {

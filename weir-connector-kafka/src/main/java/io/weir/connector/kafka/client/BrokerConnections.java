@@ -27,7 +27,7 @@ final class BrokerConnections implements AutoCloseable {
   /** How often a setup is repeated, with twice the timeout, while its broker answers the pool. */
   private static final int MAX_SETUP_TIMEOUT_COUNT = 2;
 
-  private record Target(InetSocketAddress address, Route route) {}
+  private record Target(InetSocketAddress address, Route route, int connectionIndex) {}
 
   private record OwnConnection(Connection connection, int setupTimeoutCount) {
     long getSilenceMillis() {
@@ -89,6 +89,12 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   PendingRequest startRequest(Node broker, Route route, AbstractRequest.Builder<?> builder) {
+    return startRequest(broker, route, 0, builder);
+  }
+
+  /** Each {@code connectionIndex} of a route other than the shared one is another connection. */
+  PendingRequest startRequest(
+      Node broker, Route route, int connectionIndex, AbstractRequest.Builder<?> builder) {
     PendingRequest request =
         route == Route.SHARED
             ? createSharedRequest(builder)
@@ -102,7 +108,7 @@ final class BrokerConnections implements AutoCloseable {
       sharedRequests.add(new SharedRequest(address, Time.SYSTEM.milliseconds(), request));
       pool.startRequests(getEndpoint(address), List.of(request));
     } else {
-      network.startRequest(openConnection(new Target(address, route)), request);
+      network.startRequest(openConnection(new Target(address, route, connectionIndex)), request);
     }
     return request;
   }

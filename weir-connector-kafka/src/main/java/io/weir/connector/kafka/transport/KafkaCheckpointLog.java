@@ -13,14 +13,15 @@ import io.weir.connector.kafka.client.TopicDefinition;
 import io.weir.connector.kafka.client.TopicNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 /** A topic of one partition, with an object's name as the key of its record. */
 public final class KafkaCheckpointLog implements CheckpointLog {
   private static final int REPLICA_COUNT = 3;
+
+  /** Each waits for its replication, and needs a connection. See journal/checkpoint-log.md. */
+  private static final int MAX_CONCURRENT_APPENDS = 4;
+
   private static final int DELETION_TIMEOUT_MILLIS = 5000;
   private static final Map<String, String> TOPIC_CONFIGURATION =
       Map.of(
@@ -109,29 +114,20 @@ public final class KafkaCheckpointLog implements CheckpointLog {
 
   @Override
   public void appendObject(String name, byte[] content, long timeoutMillis) throws IOException {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    var response = new AtomicReference<ProduceResponse>();
-    getClient()
-        .<ProduceResponse>startRequest(
-            leader,
-            LogRequests.createProduce(null, Map.of(partition, createBatch(name, content)), true),
-            response::set);
-    while (response.get() == null) {
-      long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-      getClient().pollResponses(Math.max(0, remainingMillis));
-      if (response.get() == null && remainingMillis <= 0) {
-        throw new IOException("an append to " + this + " exceeded timeoutMillis=" + timeoutMillis);
+    appendObjects(List.of(Map.entry(name, content)).iterator(), timeoutMillis);
+  }
+
+  @Override
+  public void appendObjects(Iterator<Map.Entry<String, byte[]>> objects, long timeoutMillis)
+      throws IOException {
+    var busyConnections = new BitSet();
+    while (objects.hasNext() || !busyConnections.isEmpty()) {
+      if (objects.hasNext() && busyConnections.cardinality() < MAX_CONCURRENT_APPENDS) {
+        startAppend(objects.next(), busyConnections);
+      } else {
+        awaitAppend(busyConnections, timeoutMillis);
       }
     }
-    var result =
-        response.get().data().responses().iterator().next().partitionResponses().getFirst();
-    BrokerClient.checkError(result.errorCode(), "append to " + this);
-    if (result.baseOffset() < minAppendOffset) {
-      throw new IOException(
-          "%s was recreated or truncated: an append has offset=%d instead of at least %d"
-              .formatted(this, result.baseOffset(), minAppendOffset));
-    }
-    minAppendOffset = result.baseOffset() + 1;
   }
 
   @Override
@@ -207,6 +203,47 @@ public final class KafkaCheckpointLog implements CheckpointLog {
   @Override
   public String toString() {
     return "topic " + topic;
+  }
+
+  /** Occupies the lowest free index of {@code busyConnections} until the append is confirmed. */
+  private void startAppend(Map.Entry<String, byte[]> object, BitSet busyConnections) {
+    int connectionIndex = busyConnections.nextClearBit(0);
+    long minOffset = minAppendOffset;
+    ByteBuffer batch = createBatch(object.getKey(), object.getValue());
+    busyConnections.set(connectionIndex);
+    getClient()
+        .<ProduceResponse>startParallelRequest(
+            leader,
+            connectionIndex,
+            LogRequests.createProduce(null, Map.of(partition, batch), true),
+            response -> {
+              confirmAppend(response, minOffset);
+              busyConnections.clear(connectionIndex);
+            });
+  }
+
+  private void confirmAppend(ProduceResponse response, long minOffset) throws IOException {
+    var result = response.data().responses().iterator().next().partitionResponses().getFirst();
+    BrokerClient.checkError(result.errorCode(), "append to " + this);
+    if (result.baseOffset() < minOffset) {
+      throw new IOException(
+          "%s was recreated or truncated: an append has offset=%d instead of at least %d"
+              .formatted(this, result.baseOffset(), minOffset));
+    }
+    minAppendOffset = Math.max(minAppendOffset, result.baseOffset() + 1);
+  }
+
+  /** Returns once at least one of {@code busyConnections} is free. */
+  private void awaitAppend(BitSet busyConnections, long timeoutMillis) throws IOException {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    int busyCount = busyConnections.cardinality();
+    while (busyConnections.cardinality() == busyCount) {
+      long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+      getClient().pollResponses(Math.max(0, remainingMillis));
+      if (busyConnections.cardinality() == busyCount && remainingMillis <= 0) {
+        throw new IOException("an append to " + this + " exceeded timeoutMillis=" + timeoutMillis);
+      }
+    }
   }
 
   private boolean isAbsent(MetadataResponse metadata) {

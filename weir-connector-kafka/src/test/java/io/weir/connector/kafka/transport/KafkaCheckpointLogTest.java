@@ -9,6 +9,7 @@ import io.weir.connector.kafka.KafkaTransport;
 import io.weir.connector.kafka.SharedBroker;
 import io.weir.connector.kafka.TestKafka;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
@@ -46,6 +47,29 @@ final class KafkaCheckpointLogTest {
       assertThat(List.of("retention.ms", "retention.bytes", "flush.messages"))
           .extracting(name -> config.get(name).value())
           .containsExactly("-1", "-1", "1");
+    }
+  }
+
+  @Test
+  void hasEveryObjectOfConcurrentAppendsOnceTheyReturn() throws IOException {
+    var random = new Random(2);
+    var expected = new HashMap<String, byte[]>();
+    try (CheckpointLog log = createLog("concurrent")) {
+      for (int objectCount : new int[] {0, 1, 4, 5, 23, 2}) {
+        var objects = new HashMap<String, byte[]>();
+        for (int index = 0; index < objectCount; index++) {
+          var content = new byte[1 + random.nextInt(CheckpointLog.MAX_OBJECT_BYTES)];
+          random.nextBytes(content);
+          objects.put(objectCount + "-" + index, content);
+        }
+        log.appendObjects(objects.entrySet().iterator(), TIMEOUT_MILLIS);
+        expected.putAll(objects);
+        assertThat(log.fetchRange().orElseThrow().endOffset()).isEqualTo(expected.size());
+      }
+
+      var actual = new HashMap<String, byte[]>();
+      log.readObjects(log.fetchRange().orElseThrow(), actual::put);
+      assertThat(actual).containsExactlyInAnyOrderEntriesOf(expected);
     }
   }
 

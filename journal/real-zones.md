@@ -35,3 +35,11 @@ In the third run, the standby ran 4.0 s after the cut, and the largest delay was
 Even before the cut, the storm's alerts took up to 1.7 s. Not tried: more shards for the alerts, or a second worker for the region.
 
 The return of a zone delays the input itself by 3 to 10 s, probably while Kafka moves its leaders back. That was not examined.
+
+## Concurrent appends
+
+**Question.** The third run's logs show that a checkpoint of 4 to 10 MB took 0.3 to 0.7 s even before the cut: 13 to 15 MB/s, which is the storm's own rate. Its fragments went to the log one after the other, and each waited for its replication.
+Do four concurrent appends give the region the capacity to catch up? One machine has no round trips between replicas, and carries a quarter of the storm.
+
+**Method, fixed before the first run.** The small shape again. The builds with and without that change alternate, three times each, in runs of 125 s. The zone of the alert worker and the leader is cut off at second 70, for 30 s.
+Runs of 200 s without a fault follow, up to three.

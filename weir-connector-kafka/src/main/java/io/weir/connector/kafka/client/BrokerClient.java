@@ -109,8 +109,8 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #startRequest}, on the client's own connection with that index, of which 0 is {@link
-   * Route#DATA}. A broker handles only one request of a connection at a time.
+   * Like {@link #startRequest}, on the client's own connection with that index, of which 0 is
+   * {@link Route#DATA}. A broker handles only one request of a connection at a time.
    */
   public <R extends AbstractResponse> void startParallelRequest(
       Node node,

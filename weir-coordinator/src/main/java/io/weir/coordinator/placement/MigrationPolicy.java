@@ -6,7 +6,6 @@ import io.weir.coordinator.health.WorkerTable;
 import io.weir.protocol.control.Exclusion;
 import io.weir.protocol.format.Release;
 import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
 import java.util.List;
@@ -198,8 +197,6 @@ public final class MigrationPolicy {
 
   private boolean canUseMoreWorkers(List<WorkerTable.Worker> candidates) {
     List<NodeAddress> usable = createPool(candidates).listWorkers();
-    int taskCount =
-        deployment.plan().vertices().stream().mapToInt(JobPlan.Vertex::parallelism).sum();
-    return Math.min(taskCount, usable.size()) > members.size();
+    return placer.countUsefulWorkers(deployment.plan(), usable) > members.size();
   }
 }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -179,22 +180,73 @@ public final class RegionPlacer {
                 selectFewWorkers(spec, plan, workers, members, listReserved(siblings), workerCount),
                 List.of())
             : createPool(workers, siblings);
+    WorkerPool selected = small ? pool : selectIdlestWorkers(plan, pool, members);
     boolean reservationChanges =
         !listReserved(siblings).equals(listReserved(listSmallSiblings(spec)));
     Placement placement;
     if (previous == null) {
-      placement = Placer.placeTasks(plan, pool, null);
+      placement = Placer.placeTasks(plan, selected, null);
     } else if (change instanceof Move.Reassign(Placement reassigned)
         && !reservationChanges
         && plan.hasSameTasks(previous.plan())) {
       placement = Placer.placeTasks(plan, pool, reassigned);
     } else if (small || rebalance || reservationChanges || !plan.hasSameTasks(previous.plan())) {
-      placement = Placer.rebalanceTasks(plan, pool, previous.plan(), previous.placement());
+      placement = Placer.rebalanceTasks(plan, selected, previous.plan(), previous.placement());
     } else {
       List<NodeAddress> survivors = workers.stream().filter(members::contains).toList();
-      placement = Placer.placeTasks(plan, pool.addRestricted(survivors), previous.placement());
+      placement = Placer.placeTasks(plan, selected.addRestricted(survivors), previous.placement());
     }
     return WriteGroups.assignObjects(placement, spec);
+  }
+
+  /**
+   * Returns how many of {@code workers} a region that is not small spreads over. A sink's shards add
+   * a worker only for lack of heap: each worker costs a write in every checkpoint, and a shard does
+   * less for a record than its producer. See journal/many-jobs.md.
+   */
+  int countUsefulWorkers(JobPlan plan, List<NodeAddress> workers) {
+    int producerCount =
+        plan.vertices().stream()
+            .filter(vertex -> vertex.kind() != JobPlan.VertexKind.SINK)
+            .mapToInt(JobPlan.Vertex::parallelism)
+            .sum();
+    long minHeapBytes = workers.stream().mapToLong(workerTable::getHeapBytes).min().orElse(0);
+    return Math.min(
+        workers.size(),
+        Math.max(producerCount, HeapEstimate.countRequiredWorkers(plan, minHeapBytes)));
+  }
+
+  /**
+   * Returns {@code pool} without the workers that {@code plan} has no use for. It keeps {@code
+   * members}, and then those with the fewest tasks, apart from the small regions of all jobs.
+   */
+  private WorkerPool selectIdlestWorkers(JobPlan plan, WorkerPool pool, Set<NodeAddress> members) {
+    List<NodeAddress> workers = pool.listWorkers();
+    int workerCount = countUsefulWorkers(plan, workers);
+    if (workerCount == workers.size()) {
+      return pool;
+    }
+    Set<NodeAddress> restricted = Set.copyOf(pool.restricted());
+    Set<NodeAddress> unreserved =
+        Set.copyOf(createPool(workers, streamDeployments().toList()).unrestricted());
+    Map<NodeAddress, Integer> taskCounts = countTasks();
+    var zoneCounts = new HashMap<String, Integer>();
+    var hostCounts = new HashMap<String, Integer>();
+    Comparator<NodeAddress> byLoad =
+        Comparator.<NodeAddress, Boolean>comparing(restricted::contains)
+            .thenComparing(worker -> !members.contains(worker))
+            .thenComparing(worker -> !unreserved.contains(worker))
+            .thenComparingInt(worker -> taskCounts.getOrDefault(worker, 0))
+            .thenComparingInt(worker -> zoneCounts.getOrDefault(worker.zone(), 0))
+            .thenComparingInt(worker -> hostCounts.getOrDefault(worker.hostLabel(), 0));
+    var unused = new LinkedHashSet<>(workers);
+    while (unused.size() > workers.size() - workerCount) {
+      NodeAddress idlest = Collections.min(unused, byLoad);
+      unused.remove(idlest);
+      zoneCounts.merge(idlest.zone(), 1, Integer::sum);
+      hostCounts.merge(idlest.hostLabel(), 1, Integer::sum);
+    }
+    return pool.removeWorkers(unused);
   }
 
   /** Returns the one of {@code candidates} to which the tasks of a lost {@code member} go. */

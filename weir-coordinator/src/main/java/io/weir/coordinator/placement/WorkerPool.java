@@ -54,6 +54,12 @@ record WorkerPool(List<NodeAddress> unrestricted, List<NodeAddress> restricted) 
     return new WorkerPool(unrestricted, List.copyOf(all));
   }
 
+  WorkerPool removeWorkers(Set<NodeAddress> workers) {
+    Predicate<NodeAddress> kept = worker -> !workers.contains(worker);
+    return new WorkerPool(
+        unrestricted.stream().filter(kept).toList(), restricted.stream().filter(kept).toList());
+  }
+
   /**
    * Returns true if {@code placement} uses only this pool, with one task on each restricted worker.
    */

@@ -14,8 +14,11 @@ final class MarkerBackoff {
   private static final double RATE_INCREMENT = 0.5;
   private static final double DECREASE_FACTOR = 0.7;
 
-  /** After this long without a transaction, the earlier markers say nothing about the queue. */
-  private static final long RESET_MILLIS = 2000;
+  /**
+   * The rate doubles for each such time without a transaction. A return to the highest rate would
+   * let all shards fill the queue after a common pause, which is then the next one.
+   */
+  private static final long DOUBLING_MILLIS = 2000;
 
   private static final long MAX_QUEUE_MILLIS = 20;
 
@@ -31,7 +34,8 @@ final class MarkerBackoff {
   }
 
   void recordStart(long nowMillis) {
-    rate = nowMillis - startMillis >= RESET_MILLIS ? MAX_RATE : rate;
+    long doublingCount = Math.max(0, nowMillis - startMillis) / DOUBLING_MILLIS;
+    rate = Math.min(MAX_RATE, rate * Math.pow(2, (double) doublingCount));
     startMillis = nowMillis;
   }
 

@@ -78,6 +78,14 @@ final class MarkerBackoffTest {
     assertThat(backoff.getDelayMillis(30_000)).isZero();
   }
 
+  @Test
+  void keepsALimitAfterAPauseThatTheQueueMayHaveCaused() {
+    MarkerBackoff backoff = createSlowestBackoff();
+    backoff.recordStart(2500);
+
+    assertThat(backoff.getDelayMillis(2500)).isEqualTo(500);
+  }
+
   private static MarkerBackoff createSlowestBackoff() {
     var backoff = new MarkerBackoff();
     backoff.recordStart(0);

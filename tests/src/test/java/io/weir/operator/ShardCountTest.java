@@ -18,6 +18,7 @@ import io.weir.connector.file.FileSource;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RegionRole;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
@@ -78,16 +79,17 @@ final class ShardCountTest {
   private static final FileFormat<Item> FORMAT = FileFormat.ofCsv(Item.class);
 
   @TempDir Path directory;
+  private Map<String, String> parameters = Map.of();
 
   @ParameterizedTest
-  @CsvSource({"1, 8", "1023, 8", "1024, 16", "2800, 32", "16000, 64"})
+  @CsvSource({"1, 1", "2, 4", "3, 8", "1023, 8", "1024, 16", "2800, 32", "16000, 64"})
   void growsWithTheProducerCount(int parallelism, int expected) throws IOException {
     assertThat(getShardCount(planJob(new AdjustableSink(8), parallelism, null)))
         .isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 2800", "2800, 4"})
+  @CsvSource({"1, 64", "4, 2800", "2800, 1"})
   void staysAfterARescaling(int previousParallelism, int parallelism) throws IOException {
     JobPlan previous = planJob(new AdjustableSink(8), previousParallelism, null);
     assertThat(getShardCount(planJob(new AdjustableSink(8), parallelism, previous)))
@@ -144,6 +146,12 @@ final class ShardCountTest {
   }
 
   @Test
+  void leavesRoomForAParallelismThatFollowsTheWorkers() throws IOException {
+    parameters = Map.of(RuntimeParameters.AUTO_PARALLELISM, "true");
+    assertThat(getShardCount(planJob(new AdjustableSink(8), 1, null))).isEqualTo(8);
+  }
+
+  @Test
   void keepsAFixedCount() throws IOException {
     Sink<Item> sink = FileSink.of(directory.resolve("output"), FORMAT);
     assertThat(getShardCount(planJob(sink, 2800, null))).isEqualTo(sink.getShardCount());
@@ -171,7 +179,7 @@ final class ShardCountTest {
   private JobPlan createPlan(Job job, int parallelism, @Nullable JobPlan previous)
       throws IOException {
     Files.writeString(directory.resolve("input.csv"), "key\n");
-    var spec = new JobSpec("job-1", 1, "job", "", Map.of(), List.of(), parallelism);
+    var spec = new JobSpec("job-1", 1, "job", "", parameters, List.of(), parallelism);
     return new Planner(new PhysicalGraph(job, Map.of()), spec, previous)
         .createPlan(parallelism, (_, _) -> TransportScope.CLUSTER);
   }

@@ -214,7 +214,7 @@ public final class Planner {
               .map(JobPlan.Vertex::parallelism)
               .orElse(
                   Math.min(
-                      ShardCounts.computeDefaultCount(graph, index, partitionCount, vertices),
+                      ShardCounts.computeDefaultCount(graph, index, partitionCount, vertices, RuntimeParameters.readAutoParallelism(job.parameters()) ? Integer.MAX_VALUE : defaultParallelism),
                       ShardCounts.computeRegionLimit(getRegionLimit())));
       parallelism = write.sink().withDefaultShardCount(defaultShardCount).getShardCount();
     }

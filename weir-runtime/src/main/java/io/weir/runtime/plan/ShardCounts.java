@@ -5,7 +5,7 @@ import io.weir.protocol.job.JobPlan;
 
 /** Chooses the shard count of a new sink. See journal/window-close.md. */
 final class ShardCounts {
-  private static final int MIN_SHARD_COUNT = 8;
+  private static final int USUAL_SHARD_COUNT = 8;
   private static final int MAX_SHARD_COUNT = 64;
   private static final int PRODUCERS_PER_SHARD = 64;
 
@@ -27,9 +27,11 @@ final class ShardCounts {
    * Returns a power of two, so that shards share the usual partition counts evenly. For bursts, it
    * adds shards only while each has partitions of its own. {@code vertices} must have the sink's
    * producers.
+   *
+   * @param parallelism the job's, or {@link Integer#MAX_VALUE} if that follows the workers
    */
   static int computeDefaultCount(
-      PhysicalGraph graph, int sinkIndex, int partitionCount, JobPlan.Vertex[] vertices) {
+      PhysicalGraph graph, int sinkIndex, int partitionCount, JobPlan.Vertex[] vertices, int parallelism) {
     int producerCount = 0;
     int burstProducerCount = 0;
     for (PhysicalGraph.Edge edge : graph.getEdges()) {
@@ -50,7 +52,15 @@ final class ShardCounts {
                 Integer.highestOneBit(burstProducerCount), Integer.lowestOneBit(partitionCount)));
     return Math.clamp(
         Math.max(burstShardCount, Integer.highestOneBit(producerCount / PRODUCERS_PER_SHARD)),
-        MIN_SHARD_COUNT,
+        computeMinCount(Math.max(parallelism, producerCount)),
         MAX_SHARD_COUNT);
+  }
+
+  /**
+   * Further shards leave room for a rescale, but each costs a transaction in every checkpoint, and
+   * the jobs of one or two tasks are the numerous ones. See journal/many-jobs.md.
+   */
+  private static int computeMinCount(long taskCount) {
+    return (int) Math.min(USUAL_SHARD_COUNT, taskCount * taskCount);
   }
 }

@@ -89,7 +89,7 @@ final class ScriptedWorker implements JobHost {
                       false,
                       null,
                       List.of(),
-                      List.of()));
+                      List.of(), 0));
             });
   }
 
@@ -107,7 +107,7 @@ final class ScriptedWorker implements JobHost {
       var aligned = new CommitProposal.Aligned(request.getValue(), checkpointId, true);
       session.proposeCommit(
           new CommitProposal(
-              jobId, deployment.attempt(), checkpointId, 0, false, aligned, List.of(), List.of()));
+              jobId, deployment.attempt(), checkpointId, 0, false, aligned, List.of(), List.of(), 0));
     }
     alignedRequestIds.clear();
   }
@@ -213,6 +213,9 @@ final class ScriptedWorker implements JobHost {
   public void directSources(String jobId, int attempt, List<SourceDirective> directives) {
     sourceDirectives = directives;
   }
+
+  @Override
+  public void limitInterval(String jobId, int attempt, long minIntervalMillis) {}
 
   @Override
   public void notifyCommit(String jobId, long checkpointId) {}

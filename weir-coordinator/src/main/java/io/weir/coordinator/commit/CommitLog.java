@@ -27,6 +27,7 @@ public final class CommitLog {
 
   private final List<PendingCommit> pendingCommits = new ArrayList<>();
   private final Map<String, LogEntry.Commit> unloggedCommitsByRegion = new TreeMap<>();
+  private final CommitBudget budget = new CommitBudget();
   private boolean confirming;
   private boolean logging;
   private final LeadershipPeriod period;
@@ -56,6 +57,9 @@ public final class CommitLog {
   /** The commit of a fenced attempt is ignored, so {@code listener} must check the result. */
   void commitCheckpoint(Deployment deployment, long checkpointId, Runnable listener) {
     String regionId = deployment.job().id();
+    if (!deployment.job().region().isDeclared()) {
+      budget.recordCommit(regionId, period.getMillis());
+    }
     var pending =
         new PendingCommit(
             new LogEntry.Commit(regionId, checkpointId),
@@ -71,6 +75,11 @@ public final class CommitLog {
       // update.
       appendCommit(pending);
     }
+  }
+
+  /** See {@link CommitBudget#computeMinIntervalMillis}. */
+  long computeMinIntervalMillis() {
+    return budget.computeMinIntervalMillis(period.getMillis());
   }
 
   void appendFence(Deployment deployment, Runnable listener) {

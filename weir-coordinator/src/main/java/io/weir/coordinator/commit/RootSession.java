@@ -1,5 +1,6 @@
 package io.weir.coordinator.commit;
 
+import io.weir.protocol.job.Deployment;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.coordinator.health.CommitProgress;
@@ -178,7 +179,21 @@ public final class RootSession {
           new ControlMessage.Verification(
               record.getRegionId(), record.deployment().attempt(), verifiedNames));
     }
+    limitInterval(proposal);
     listener.run();
+  }
+
+  /** The proposals repeat the root's limit, so a lost message or a new leader needs no state. */
+  private void limitInterval(CommitProposal proposal) {
+    Deployment deployment = record.deployment();
+    long limitMillis = deployment.job().region().isDeclared() ? 0 : log.computeMinIntervalMillis();
+    if (limitMillis <= deployment.plan().checkpointIntervalMillis()) {
+      limitMillis = 0;
+    }
+    if (limitMillis != proposal.intervalLimitMillis()) {
+      sendToRoot(
+          new ControlMessage.LimitInterval(record.getRegionId(), deployment.attempt(), limitMillis));
+    }
   }
 
   private void sendToRoot(ControlMessage message) {

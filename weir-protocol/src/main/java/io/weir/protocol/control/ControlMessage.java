@@ -111,6 +111,10 @@ public sealed interface ControlMessage {
   /** See {@link io.weir.protocol.job.JobHost#throttleTasks}. */
   record Throttle(String jobId, int attempt, double taskShare) implements ControlMessage {}
 
+  /** Sent to a root whose proposal has another limit. */
+  record LimitInterval(String jobId, int attempt, long minIntervalMillis)
+      implements ControlMessage {}
+
   /** Sent to a root whose attempt is about to be replaced. */
   record Suspend(String jobId, int attempt) implements ControlMessage {}
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param aligned the latest requested aligned checkpoint, once it has committed
  * @param positions those of the sources that other regions read too
  * @param references in a region with a checkpoint log, those that no leader has verified
+ * @param intervalLimitMillis the last argument of {@link JobHost#limitInterval}, or 0
  */
 public record CommitProposal(
     String jobId,
@@ -21,7 +22,8 @@ public record CommitProposal(
     boolean finished,
     @Nullable Aligned aligned,
     List<SharedPosition> positions,
-    List<StoreReference> references) {
+    List<StoreReference> references,
+ long intervalLimitMillis) {
   /**
    * The result of {@link JobHost#requestAlignedCheckpoint}. {@code published} refers to its output.
    */

@@ -68,6 +68,9 @@ public interface JobHost {
   /** Has the root tell the workers which of their references the leader has verified. */
   void notifyVerification(String jobId, int attempt, List<String> objectNames);
 
+  /** Sets a lower limit of the root's checkpoint interval, or none for 0. */
+  void limitInterval(String jobId, int attempt, long minIntervalMillis);
+
   /** Has the root pass {@code directives} to the tasks of their sources. */
   void directSources(String jobId, int attempt, List<SourceDirective> directives);
 

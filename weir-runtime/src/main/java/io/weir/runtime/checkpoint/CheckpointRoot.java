@@ -145,6 +145,11 @@ public final class CheckpointRoot {
     }
   }
 
+  /** See {@link JobHost#limitInterval}. */
+  public void limitInterval(long minIntervalMillis) {
+    intervalRule.setLimitMillis(minIntervalMillis);
+  }
+
   /** See {@link JobHost#notifyVerification}. */
   public void handleVerification(List<String> objectNames) {
     tree.accept(new TreeMessage.Verified(objectNames));
@@ -321,6 +326,7 @@ public final class CheckpointRoot {
                 state == State.FINISHED,
                 alignedResult,
                 durablePositions,
-                durableReferences));
+                durableReferences,
+ intervalRule.getLimitMillis()));
   }
 }

@@ -14,7 +14,7 @@ public final class FetchRule {
   /** Output waits for a commit, so further fetches between two would barely reduce its delay. */
   private static final int FETCHES_PER_INTERVAL = 3;
 
-  private static final long MAX_DIRECT_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+  private static final long MAX_DIRECT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long MIN_WINDOWED_MILLIS = 20;
   private static final long MAX_WINDOWED_MILLIS = 100;
 

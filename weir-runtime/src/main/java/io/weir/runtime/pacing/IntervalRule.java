@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the time between the starts of two checkpoints: the minimum if a task has requested the
- * second, and otherwise up to 30 s. The minimum rises when output cannot be recent anyway, or when
- * markers would leave no CPU time for records.
+ * second, and otherwise up to 30 s. The minimum rises when output cannot be recent anyway, when
+ * markers would leave no CPU time for records, or when many regions share the leader's commits.
  */
 public final class IntervalRule {
   private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -55,6 +55,8 @@ public final class IntervalRule {
   private SourceLoad lastLoad = SourceLoad.NONE;
   private int caughtUpTaskCount;
   private long attemptAgeNanos;
+  private long limitMillis;
+  private boolean lacksMemory;
 
   /** The attempt's age at the latest checkpoint before which a task paused for memory, or -1. */
   private long pauseAgeNanos = -1;
@@ -84,6 +86,7 @@ public final class IntervalRule {
     long backlogNanos =
         load.estimateBacklogNanos(lastLoad.lag() > 0 ? intervalNanos : minIntervalNanos);
     lastLoad = load;
+    lacksMemory = workload.lacksMemory();
     long backlogIntervalNanos =
         load.isReplay()
             ? backlogNanos
@@ -111,6 +114,15 @@ public final class IntervalRule {
     maxIntervalNanos =
         longReplay ? Math.min(backlogNanos, MAX_REPLAY_INTERVAL_NANOS) : MAX_INTERVAL_NANOS;
     longBacklog = !longReplay && (load.isReplay() || backlogNanos > LONG_BACKLOG_NANOS);
+  }
+
+  /** Takes the leader's lower limit, which applies from the next durable checkpoint on. */
+  public void setLimitMillis(long millis) {
+    limitMillis = millis;
+  }
+
+  public long getLimitMillis() {
+    return limitMillis;
   }
 
   public void recordStart() {
@@ -145,6 +157,7 @@ public final class IntervalRule {
   }
 
   private long getLiveIntervalNanos() {
-    return Math.max(configuredNanos, markerNanos * 3 / 2);
+    long limitNanos = lacksMemory ? 0 : TimeUnit.MILLISECONDS.toNanos(limitMillis);
+    return Math.max(Math.max(configuredNanos, limitNanos), markerNanos * 3 / 2);
   }
 }

@@ -277,6 +277,8 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
           jobHost.notifyVerification(jobId, attempt, objectNames);
       case ControlMessage.Throttle(String jobId, int attempt, double taskShare) ->
           jobHost.throttleTasks(jobId, attempt, taskShare);
+      case ControlMessage.LimitInterval(String jobId, int attempt, long minIntervalMillis) ->
+          jobHost.limitInterval(jobId, attempt, minIntervalMillis);
       case ControlMessage.Suspend suspend ->
           jobHost.suspendCheckpoints(suspend.jobId(), suspend.attempt());
       case ControlMessage.PlanRequest _,

@@ -250,6 +250,11 @@ public final class WorkerRuntime implements JobHost {
   }
 
   @Override
+  public void limitInterval(String jobId, int attempt, long minIntervalMillis) {
+    withJob(jobId, job -> job.withRoot(attempt, root -> root.limitInterval(minIntervalMillis)));
+  }
+
+  @Override
   public void directSources(String jobId, int attempt, List<SourceDirective> directives) {
     withJob(jobId, job -> job.withRoot(attempt, root -> root.directSources(directives)));
   }

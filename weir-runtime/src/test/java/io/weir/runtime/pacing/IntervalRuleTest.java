@@ -42,6 +42,17 @@ final class IntervalRuleTest {
   }
 
   @Test
+  void followsTheLeadersLimit() {
+    rule.setLimitMillis(125);
+    rule.recordCheckpoint(Workload.NONE, rule.getMinIntervalNanos(), 0, 0);
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(125));
+
+    rule.setLimitMillis(0);
+    rule.recordCheckpoint(Workload.NONE, rule.getMinIntervalNanos(), 0, 0);
+    assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
+  }
+
+  @Test
   void keepsAConfiguredIntervalAboveThirtySeconds() {
     IntervalRule slowRule = createRule(1, 60_000);
     slowRule.recordCheckpoint(Workload.NONE, SECONDS.toNanos(60), 0, 0);

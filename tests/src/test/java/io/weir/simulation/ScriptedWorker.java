@@ -17,6 +17,7 @@ import io.weir.protocol.net.NodeAddress;
 import io.weir.runtime.session.CoordinatorSession;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,7 +37,11 @@ final class ScriptedWorker implements JobHost {
   /** Makes the main region's vertex a source, which has a lag. */
   static final String MAIN_SOURCE_PARAMETER = "main-source";
 
+  /** Adds a sink with that many shards. */
+  static final String SHARD_COUNT_PARAMETER = "shard-count";
+
   final ScriptedLoad load;
+  final Map<String, Long> intervalLimitsMillis = new TreeMap<>();
   long heapBytes = 1L << 30;
   boolean reachesStore = true;
   boolean reachesConnectors = true;
@@ -89,7 +94,7 @@ final class ScriptedWorker implements JobHost {
                       false,
                       null,
                       List.of(),
-                      List.of(), 0));
+                      List.of(), intervalLimitsMillis.getOrDefault(deployment.job().id(), 0L)));
             });
   }
 
@@ -110,6 +115,10 @@ final class ScriptedWorker implements JobHost {
               jobId, deployment.attempt(), checkpointId, 0, false, aligned, List.of(), List.of(), 0));
     }
     alignedRequestIds.clear();
+  }
+
+  List<String> listRegionIds() {
+    return List.copyOf(deployments.keySet());
   }
 
   int getTaskCount() {
@@ -136,12 +145,8 @@ final class ScriptedWorker implements JobHost {
       return CompletableFuture.failedFuture(new IOException("injected outage of the broker"));
     }
     String regionParallelism = job.parameters().get(REGION_PARAMETER);
-    return CompletableFuture.completedFuture(
-        new PlannedJob(
-            job.id(),
-            new JobPlan(
-                List.of(
-                    new JobPlan.Vertex(
+    var vertices = new ArrayList<JobPlan.Vertex>();
+    vertices.add(new JobPlan.Vertex(
                         "vertex",
                         job.region().isDeclared()
                                 || job.parameters().containsKey(MAIN_SOURCE_PARAMETER)
@@ -152,7 +157,11 @@ final class ScriptedWorker implements JobHost {
                             : job.parallelism(),
                         0,
                         List.of(),
-                        List.of())),
+                        List.of()));
+    if (job.parameters().get(SHARD_COUNT_PARAMETER) instanceof String count) {
+      vertices.add(new JobPlan.Vertex("sink", JobPlan.VertexKind.SINK, Integer.parseInt(count), 0, List.of(), List.of()));
+    }
+    return CompletableFuture.completedFuture(new PlannedJob(job.id(), new JobPlan(vertices,
                 List.of(),
                 50),
             List.of(),
@@ -215,7 +224,9 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
-  public void limitInterval(String jobId, int attempt, long minIntervalMillis) {}
+  public void limitInterval(String jobId, int attempt, long minIntervalMillis) {
+ intervalLimitsMillis.put(jobId, minIntervalMillis);
+}
 
   @Override
   public void notifyCommit(String jobId, long checkpointId) {}

@@ -214,7 +214,7 @@ public final class Planner {
               .map(JobPlan.Vertex::parallelism)
               .orElse(
                   Math.min(
-                      ShardCounts.computeDefaultCount(graph, index, partitionCount, vertices, RuntimeParameters.readAutoParallelism(job.parameters()) ? Integer.MAX_VALUE : defaultParallelism),
+                      ShardCounts.computeDefaultCount(graph, index, partitionCount, vertices, getFixedParallelism()),
                       ShardCounts.computeRegionLimit(getRegionLimit())));
       parallelism = write.sink().withDefaultShardCount(defaultShardCount).getShardCount();
     }
@@ -261,6 +261,13 @@ public final class Planner {
         .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK && vertex.partitionCount() > 0)
         .map(vertex -> Math.min(vertex.partitionCount(), currentCount))
         .orElse(currentCount);
+  }
+
+  /** Returns {@link Integer#MAX_VALUE} if the parallelism follows the workers' threads. */
+  private int getFixedParallelism() {
+    return job.parallelism() == 0 || RuntimeParameters.readAutoParallelism(job.parameters())
+        ? Integer.MAX_VALUE
+        : job.parallelism();
   }
 
   private int getRegionLimit() {

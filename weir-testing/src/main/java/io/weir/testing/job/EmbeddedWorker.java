@@ -99,7 +99,7 @@ final class EmbeddedWorker implements CoordinatorClient {
                 "",
                 addDefaults(parameters),
                 List.of(),
-                1)
+                0)
             .withRegion(Savepoint.JOB_ID, RegionRole.UNDIVIDED);
   }
 

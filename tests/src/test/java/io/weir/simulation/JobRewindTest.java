@@ -422,7 +422,11 @@ final class JobRewindTest {
 
   private CompletableFuture<?> rewindJob(
       int startIndex, Map<String, String> overrides, boolean dryRun) {
-    var position = StartPosition.atTime(Instant.ofEpochMilli(items.get(startIndex).timestamp()));
+    long startMillis =
+        startIndex == items.size()
+            ? items.getLast().timestamp() + 1
+            : items.get(startIndex).timestamp();
+    var position = StartPosition.atTime(Instant.ofEpochMilli(startMillis));
     return scenario.callLeader(
         leader ->
             leader.rewindJob(

@@ -21,12 +21,14 @@ final class CommitRateTest {
   void limitsOnlyTheUndeclaredRegionsUntilTheOtherJobsStopCommitting() throws IOException {
     var spec = ScriptedCluster.createSpec("regions", Map.of(ScriptedWorker.REGION_PARAMETER, "1"));
     String jobId = cluster.callLeader(leader -> leader.submitJob(spec)).jobId();
-    var otherIds = IntStream.range(1, 30).mapToObj(index -> cluster.submitJob("job-" + index)).toList();
+    var otherIds =
+        IntStream.range(1, 30).mapToObj(index -> cluster.submitJob("job-" + index)).toList();
 
     commitCheckpoints();
     assertThat(worker.listRegionIds()).hasSize(31);
     assertThat(worker.intervalLimitsMillis).hasSize(30).containsKey(jobId);
-    assertThat(worker.intervalLimitsMillis.values()).allMatch(millis -> millis > 90 && millis <= 100);
+    assertThat(worker.intervalLimitsMillis.values())
+        .allMatch(millis -> millis > 90 && millis <= 100);
 
     otherIds.forEach(id -> worker.stopJob(id, 1));
     commitCheckpoints();

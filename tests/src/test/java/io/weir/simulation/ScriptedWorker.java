@@ -94,7 +94,8 @@ final class ScriptedWorker implements JobHost {
                       false,
                       null,
                       List.of(),
-                      List.of(), intervalLimitsMillis.getOrDefault(deployment.job().id(), 0L)));
+                      List.of(),
+                      intervalLimitsMillis.getOrDefault(deployment.job().id(), 0L)));
             });
   }
 
@@ -112,7 +113,15 @@ final class ScriptedWorker implements JobHost {
       var aligned = new CommitProposal.Aligned(request.getValue(), checkpointId, true);
       session.proposeCommit(
           new CommitProposal(
-              jobId, deployment.attempt(), checkpointId, 0, false, aligned, List.of(), List.of(), 0));
+              jobId,
+              deployment.attempt(),
+              checkpointId,
+              0,
+              false,
+              aligned,
+              List.of(),
+              List.of(),
+              0));
     }
     alignedRequestIds.clear();
   }
@@ -146,24 +155,25 @@ final class ScriptedWorker implements JobHost {
     }
     String regionParallelism = job.parameters().get(REGION_PARAMETER);
     var vertices = new ArrayList<JobPlan.Vertex>();
-    vertices.add(new JobPlan.Vertex(
-                        "vertex",
-                        job.region().isDeclared()
-                                || job.parameters().containsKey(MAIN_SOURCE_PARAMETER)
-                            ? JobPlan.VertexKind.SOURCE
-                            : JobPlan.VertexKind.KEYED,
-                        job.region().isDeclared()
-                            ? Integer.parseInt(regionParallelism)
-                            : job.parallelism(),
-                        0,
-                        List.of(),
-                        List.of()));
+    vertices.add(
+        new JobPlan.Vertex(
+            "vertex",
+            job.region().isDeclared() || job.parameters().containsKey(MAIN_SOURCE_PARAMETER)
+                ? JobPlan.VertexKind.SOURCE
+                : JobPlan.VertexKind.KEYED,
+            job.region().isDeclared() ? Integer.parseInt(regionParallelism) : job.parallelism(),
+            0,
+            List.of(),
+            List.of()));
     if (job.parameters().get(SHARD_COUNT_PARAMETER) instanceof String count) {
-      vertices.add(new JobPlan.Vertex("sink", JobPlan.VertexKind.SINK, Integer.parseInt(count), 0, List.of(), List.of()));
+      vertices.add(
+          new JobPlan.Vertex(
+              "sink", JobPlan.VertexKind.SINK, Integer.parseInt(count), 0, List.of(), List.of()));
     }
-    return CompletableFuture.completedFuture(new PlannedJob(job.id(), new JobPlan(vertices,
-                List.of(),
-                50),
+    return CompletableFuture.completedFuture(
+        new PlannedJob(
+            job.id(),
+            new JobPlan(vertices, List.of(), 50),
             List.of(),
             regionParallelism == null ? List.of() : List.of("small")));
   }
@@ -225,8 +235,8 @@ final class ScriptedWorker implements JobHost {
 
   @Override
   public void limitInterval(String jobId, int attempt, long minIntervalMillis) {
- intervalLimitsMillis.put(jobId, minIntervalMillis);
-}
+    intervalLimitsMillis.put(jobId, minIntervalMillis);
+  }
 
   @Override
   public void notifyCommit(String jobId, long checkpointId) {}

@@ -1,6 +1,5 @@
 package io.weir.coordinator.commit;
 
-import io.weir.protocol.job.Deployment;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.coordinator.health.CommitProgress;
@@ -8,6 +7,7 @@ import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.job.CommitProposal;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.SourceDirective;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +192,8 @@ public final class RootSession {
     }
     if (limitMillis != proposal.intervalLimitMillis()) {
       sendToRoot(
-          new ControlMessage.LimitInterval(record.getRegionId(), deployment.attempt(), limitMillis));
+          new ControlMessage.LimitInterval(
+              record.getRegionId(), deployment.attempt(), limitMillis));
     }
   }
 

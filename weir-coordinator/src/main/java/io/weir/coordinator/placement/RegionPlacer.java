@@ -200,9 +200,9 @@ public final class RegionPlacer {
   }
 
   /**
-   * Returns how many of {@code workers} a region that is not small spreads over. A sink's shards add
-   * a worker only for lack of heap: each worker costs a write in every checkpoint, and a shard does
-   * less for a record than its producer. See journal/many-jobs.md.
+   * Returns how many of {@code workers} a region that is not small spreads over. A sink's shards
+   * add a worker only for lack of heap: each worker costs a write in every checkpoint, and a shard
+   * does less for a record than its producer. See journal/many-jobs.md.
    */
   int countUsefulWorkers(JobPlan plan, List<NodeAddress> workers) {
     int producerCount =

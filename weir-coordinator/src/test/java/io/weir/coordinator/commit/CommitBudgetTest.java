@@ -28,7 +28,9 @@ final class CommitBudgetTest {
     long[] nextMillis =
         new Random(1).longs(busyCount + sparseCount, 0, SPARSE_INTERVAL_MILLIS).toArray();
     int busyCommitCount = 0;
-    for (long nowMillis = 0; nowMillis < 1000L * (WARM_UP_SECONDS + MEASURED_SECONDS); nowMillis++) {
+    for (long nowMillis = 0;
+        nowMillis < 1000L * (WARM_UP_SECONDS + MEASURED_SECONDS);
+        nowMillis++) {
       for (int index = 0; index < nextMillis.length; index++) {
         if (nextMillis[index] == nowMillis) {
           boolean busy = index < busyCount;

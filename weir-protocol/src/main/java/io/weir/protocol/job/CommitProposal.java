@@ -23,7 +23,7 @@ public record CommitProposal(
     @Nullable Aligned aligned,
     List<SharedPosition> positions,
     List<StoreReference> references,
- long intervalLimitMillis) {
+    long intervalLimitMillis) {
   /**
    * The result of {@link JobHost#requestAlignedCheckpoint}. {@code published} refers to its output.
    */

@@ -327,6 +327,6 @@ public final class CheckpointRoot {
                 alignedResult,
                 durablePositions,
                 durableReferences,
- intervalRule.getLimitMillis()));
+                intervalRule.getLimitMillis()));
   }
 }

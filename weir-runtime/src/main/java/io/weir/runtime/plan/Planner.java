@@ -214,7 +214,8 @@ public final class Planner {
               .map(JobPlan.Vertex::parallelism)
               .orElse(
                   Math.min(
-                      ShardCounts.computeDefaultCount(graph, index, partitionCount, vertices, getFixedParallelism()),
+                      ShardCounts.computeDefaultCount(
+                          graph, index, partitionCount, vertices, getFixedParallelism()),
                       ShardCounts.computeRegionLimit(getRegionLimit())));
       parallelism = write.sink().withDefaultShardCount(defaultShardCount).getShardCount();
     }

@@ -31,7 +31,11 @@ final class ShardCounts {
    * @param parallelism the job's, or {@link Integer#MAX_VALUE} if that follows the workers
    */
   static int computeDefaultCount(
-      PhysicalGraph graph, int sinkIndex, int partitionCount, JobPlan.Vertex[] vertices, int parallelism) {
+      PhysicalGraph graph,
+      int sinkIndex,
+      int partitionCount,
+      JobPlan.Vertex[] vertices,
+      int parallelism) {
     int producerCount = 0;
     int burstProducerCount = 0;
     for (PhysicalGraph.Edge edge : graph.getEdges()) {

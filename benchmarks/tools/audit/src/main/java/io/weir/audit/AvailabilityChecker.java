@@ -47,10 +47,10 @@ final class AvailabilityChecker {
     checkOutput(
         "a small region publishes without its worker", Rows.Regional.class, failovers, true);
     for (Rows.Failover failover : failovers) {
-      if (failover.standbyIndex() >= 0) {
+      if (failover.standbyMask() != 0) {
         report.checkRule(
             "the standby takes over",
-            failover.successorIndex() == failover.standbyIndex(),
+            (failover.successorMask() & failover.standbyMask()) != 0,
             failover::toString);
       }
     }

@@ -77,7 +77,7 @@ final class IsolatedFaults {
     waitForRecovery();
     int zoneIndex =
         random.nextBoolean()
-            ? getFirstIndex("workers") % LocalProcesses.ZONE_COUNT
+            ? LocalProcesses.getZoneIndex(listRegionIds("workers").getFirst())
             : random.nextInt(LocalProcesses.ZONE_COUNT);
     long startMillis = startFault(fault, audit.processes.listZoneIds(zoneIndex));
     BooleanSupplier fresh = audit.recorder.createFreshOutputCondition();
@@ -92,26 +92,27 @@ final class IsolatedFaults {
   /** The fault lasts until the successor of the region's worker has published. */
   void injectFailover(ProcessFault fault, boolean withStandby) throws IOException {
     waitForRecovery();
-    waitAtMost(STANDBY_TIMEOUT, () -> getFirstIndex("standbys") >= 0);
-    List<String> workerIds = audit.processes.workerIds;
-    int workerIndex = getFirstIndex("workers");
-    int standbyIndex = getFirstIndex("standbys");
-    var ids = new ArrayList<>(List.of(workerIds.get(workerIndex)));
-    if (withStandby && standbyIndex >= 0) {
-      ids.add(workerIds.get(standbyIndex));
+    waitAtMost(
+        STANDBY_TIMEOUT, () -> listRegionIds("standbys").size() == listRegionIds("workers").size());
+    String workerId = listRegionIds("workers").getFirst();
+    List<String> standbyIds = listRegionIds("standbys");
+    var ids = new ArrayList<>(List.of(workerId));
+    if (withStandby) {
+      ids.addAll(standbyIds.stream().filter(id -> !id.equals(workerId)).limit(1).toList());
     }
+    boolean prepared = !withStandby && standbyIds.size() == listRegionIds("workers").size();
     long startMillis = startFault(fault, ids);
     waitAtMost(
         OUTPUT_TIMEOUT,
         () ->
             audit.recorder.getRegionalReadMillis() > startMillis
-                && getFirstIndex("workers") != workerIndex);
+                && !listRegionIds("workers").contains(workerId));
     audit.trace.appendRow(
         new Rows.Failover(
             startMillis,
             System.currentTimeMillis(),
-            withStandby ? -1 : standbyIndex,
-            getFirstIndex("workers")));
+            prepared ? createMask(standbyIds) : 0,
+            createMask(listRegionIds("workers"))));
   }
 
   private void injectMajorityOutage(ProcessFault fault) throws IOException {
@@ -132,7 +133,7 @@ final class IsolatedFaults {
     LockSupport.parkNanos(OUTAGE_DURATION.toNanos());
     audit.trace.appendRow(new Rows.StoreOutage(startMillis, System.currentTimeMillis()));
     if (random.nextBoolean()) {
-      String id = audit.processes.workerIds.get(getFirstIndex("workers"));
+      String id = listRegionIds("workers").getFirst();
       System.out.printf("%s kills ids=[%s]%n", Instant.now(), id);
       audit.killNode(id, LocalAudit.Disk.EMPTY);
       audit.report.addCount("store outages that ended with the loss of the small region's worker");
@@ -146,10 +147,21 @@ final class IsolatedFaults {
     return System.currentTimeMillis();
   }
 
-  /** Returns the index of the first worker in a list of the second region's status, or -1. */
-  private int getFirstIndex(String fieldName) {
-    JsonNode ids = audit.recorder.getSecondRegion().path(fieldName);
-    return audit.processes.workerIds.indexOf(ids.path(0).asText());
+  /** Returns a list of worker ids in the second region's status. */
+  private List<String> listRegionIds(String fieldName) {
+    return audit
+        .recorder
+        .getSecondRegion()
+        .path(fieldName)
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  private long createMask(List<String> workerIds) {
+    return workerIds.stream()
+        .mapToLong(id -> 1L << audit.processes.workerIds.indexOf(id))
+        .reduce(0, (left, right) -> left | right);
   }
 
   /** The checker reports a timeout, from the trace. */

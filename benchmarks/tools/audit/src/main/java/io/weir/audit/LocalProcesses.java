@@ -279,7 +279,7 @@ public final class LocalProcesses implements Closeable {
     return settings.listProcessIds().stream().filter(id -> getZoneIndex(id) == zoneIndex).toList();
   }
 
-  private static int getZoneIndex(String id) {
+  static int getZoneIndex(String id) {
     return (Integer.parseInt(id.substring(id.indexOf('-') + 1)) - 1) % ZONE_COUNT;
   }
 

@@ -123,10 +123,10 @@ final class Rows {
   record StoreOutage(long startMillis, long endMillis) implements Interval {}
 
   /**
-   * A time without the second region's worker. {@code standbyIndex} is that of the worker that was
-   * its standby, or -1, and {@code successorIndex} that of the worker that then ran the region.
+   * A time without a worker of the second region. The masks have a bit for each worker that was a
+   * standby of the region, and for each that then ran it.
    */
-  record Failover(long startMillis, long endMillis, long standbyIndex, long successorIndex)
+  record Failover(long startMillis, long endMillis, long standbyMask, long successorMask)
       implements Interval {}
 
   /** States that the region with {@code regionIndex} has a checkpoint log. */

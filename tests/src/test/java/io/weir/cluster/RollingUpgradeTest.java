@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -65,7 +66,7 @@ final class RollingUpgradeTest {
     runNext("node restart --id coordinator-1,coordinator-2,coordinator-3").requireSuccess();
     runNext("cluster start --workers 4").requireSuccess();
     waitForTasksOn(NEXT);
-    assertThat(cluster.runWeir("cluster status").output()).contains(NEXT, "is not finalized");
+    assertThat(fetchStatusFromLeader()).contains(NEXT, "is not finalized");
     assertRefusal(
         runNext("cluster finalize"), "release=" + CURRENT + " with", "worker-1, worker-2");
 
@@ -168,6 +169,15 @@ final class RollingUpgradeTest {
                 .distinct()
                 .toList()
                 .equals(List.of(release)));
+  }
+
+  private String fetchStatusFromLeader() throws IOException {
+    return Polling.waitUntilPresent(
+        TestCluster.TIMEOUT,
+        "no leader",
+        () ->
+            Optional.of(cluster.runWeir("cluster status").output())
+                .filter(status -> status.contains(" leader  ")));
   }
 
   /** Returns its format version. */

@@ -83,7 +83,10 @@ final class EchoProcess implements AutoCloseable {
   }
 
   void killProcess() {
-    process.destroyForcibly().onExit().join();
+    // For an ended process whose pid was reused, onExit would wait for the new owner.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   @Override

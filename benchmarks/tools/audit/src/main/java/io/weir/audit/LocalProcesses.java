@@ -210,11 +210,13 @@ public final class LocalProcesses implements Closeable {
             : Files.exists(pidFile)
                 ? ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
                 : Optional.empty();
+    if (process.isEmpty()) {
+      return process;
+    }
+    // A node of another cluster, with the same id, can have reused the pid.
+    String marker = isChild(id) ? "" : clusterDirectory.toRealPath() + "/nodes/" + id + " ";
     return process.filter(
-        handle ->
-            handle.info().commandLine().isPresent()
-                && (isChild(id)
-                    || handle.info().commandLine().orElse("").contains("/nodes/" + id + " ")));
+        handle -> handle.info().commandLine().filter(line -> line.contains(marker)).isPresent());
   }
 
   /** Runs a system command with the pid of {@code id} as its last argument, if that is running. */
@@ -250,7 +252,11 @@ public final class LocalProcesses implements Closeable {
           releases.getOrDefault(id, settings.getCurrentRelease()), "node", "start", "--id", id);
       return;
     }
-    requireNonNull(children.get(id)).onExit().join();
+    Process previous = requireNonNull(children.get(id));
+    // For an ended process whose pid was reused, onExit would wait for the new owner.
+    if (previous.isAlive()) {
+      previous.onExit().join();
+    }
     if (BROKERS.contains(id)) {
       startBroker(id);
     } else {

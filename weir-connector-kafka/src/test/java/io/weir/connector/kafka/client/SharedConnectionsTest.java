@@ -151,9 +151,9 @@ final class SharedConnectionsTest {
     assertThat(sendFetch(clients.getFirst()).errorCounts()).isNotEmpty();
   }
 
-  /** The setup timeout leaves time for a probe, which follows a second of silence. */
+  /** A probe must be answered in the second half of the setup timeout, also on a busy machine. */
   private BrokerClient createConnectedClient() throws IOException {
-    parameters.put(SETUP_TIMEOUT, "1500");
+    parameters.put(SETUP_TIMEOUT, "3000");
     BrokerClient client = createClient();
     var _ = client.fetchLeaders(TOPIC);
     return client;

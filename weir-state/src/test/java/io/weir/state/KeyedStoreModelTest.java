@@ -305,7 +305,7 @@ final class KeyedStoreModelTest {
     stores.forEach(KeyedStore::close);
     stores.clear();
     for (int index = 0; index < loaders.size(); index++) {
-      stores.add(loaders.get(index).openStore(selectSnapshots(checkpoint, index)));
+      stores.add(loaders.get(index).openStore(selectSnapshots(checkpoint, index), _ -> {}));
     }
     createLoaders(random.nextBoolean() ? 1 + random.nextInt(3) : stores.size());
     resetModel(base == null ? Map.of() : base.model());

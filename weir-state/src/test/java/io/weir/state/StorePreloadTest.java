@@ -7,6 +7,7 @@ import io.weir.state.checkpoint.StateBackend;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StoreLoader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,20 @@ final class StorePreloadTest extends TieredStateFixture {
     checkKeys(1);
   }
 
+  @Test
+  void reportsItsWorkWhileItReplaysTheDeltas() throws IOException {
+    startWorker(LARGE_MEMORY_BYTES, 0);
+    for (int firstKey = 0; firstKey < 3000; firstKey += 1000) {
+      writeKeys(firstKey, firstKey + 1000, 0);
+    }
+    var stepNanos = new ArrayList<Long>();
+
+    storage.createStoreLoader(KeyGroupRange.ALL, "successor").openStore(readSnapshots(), stepNanos::add).close();
+
+    // One step for each delta, and one for the table.
+    assertThat(stepNanos).hasSizeGreaterThanOrEqualTo(4);
+  }
+
   private void writeKeys(int firstKey, int endKey, int version) throws IOException {
     IntStream.range(firstKey, endKey).forEach(key -> writeKey(key, version));
     writeCheckpoints(1);
@@ -89,7 +104,7 @@ final class StorePreloadTest extends TieredStateFixture {
     if (store != null) {
       store.close();
     }
-    store = loader.openStore(readSnapshots());
+    store = loader.openStore(readSnapshots(), _ -> {});
     table = store.getTable("values", KeyedStore.NO_LIST);
   }
 }

@@ -238,7 +238,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
 
   /** Thread-safe. */
   void throttleTasks(double share) {
-    slots.values().forEach(slot -> slot.actor.executeAction(task -> task.throttleTask(share)));
+    slots.values().forEach(slot -> slot.throttleTask(share));
   }
 
   AttemptReport createReport() {

@@ -15,6 +15,7 @@ import io.weir.state.keyed.StoreLoader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** The loaders of the keyed stores that one attempt opens on this worker. Thread-safe. */
 final class StoreLoaders {
@@ -65,9 +66,9 @@ final class StoreLoaders {
     return loadersByTask;
   }
 
-  /** Blocks. */
-  KeyedStore openStore(JobPlan plan, TaskId task, RestoredState restored) {
-    return takeLoader(StoreId.of(plan, task)).openStore(selectSnapshots(restored));
+  /** Blocks. See {@link StoreLoader#openStore}. */
+  KeyedStore openStore(JobPlan plan, TaskId task, RestoredState restored, LongConsumer workListener) {
+    return takeLoader(StoreId.of(plan, task)).openStore(selectSnapshots(restored), workListener);
   }
 
   /** Frees what was preloaded for the stores that have not been opened. */

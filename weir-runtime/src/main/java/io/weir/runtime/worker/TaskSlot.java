@@ -5,6 +5,7 @@ import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
+import io.weir.runtime.pacing.LoadThrottle;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.snapshot.RestoredState;
@@ -48,6 +49,7 @@ final class TaskSlot {
   private final Context context;
   private final TaskId id;
   private final LongSupplier channelMemoryBytes;
+  private final LoadThrottle loadThrottle;
   final TaskActor actor;
 
   /** Completes once no task of this slot can use the state. */
@@ -61,6 +63,7 @@ final class TaskSlot {
     this.channelMemoryBytes = channelMemoryBytes;
     this.context = context;
     this.id = id;
+    loadThrottle = new LoadThrottle(context.services().scheduler()::getNanoTime);
     this.actor =
         new TaskActor(
             context.services().scheduler(),
@@ -114,6 +117,12 @@ final class TaskSlot {
           .scheduleAction(STOP_TIMEOUT_NANOS, () -> successorState.complete(new LocalTaskState()));
     }
     return successorState;
+  }
+
+  /** Limits the task, and the load of its state, to a share of one thread's time. Thread-safe. */
+  void throttleTask(double share) {
+    loadThrottle.setShare(share);
+    actor.executeAction(task -> task.throttleTask(share));
   }
 
   LocalTaskState getLocalState() {
@@ -257,7 +266,7 @@ final class TaskSlot {
   }
 
   private KeyedStore openStore(RestoredState restored) {
-    return context.loaders().openStore(context.deployment().plan(), id, restored);
+    return context.loaders().openStore(context.deployment().plan(), id, restored, loadThrottle::recordWork);
   }
 
   private JobPlan.Vertex getVertex() {

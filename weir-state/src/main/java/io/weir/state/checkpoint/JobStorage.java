@@ -34,7 +34,7 @@ public interface JobStorage {
    */
   default KeyedStore openKeyedStore(
       KeyGroupRange range, List<KeyedSnapshot> snapshots, String taskName) {
-    return createStoreLoader(range, taskName).openStore(snapshots);
+    return createStoreLoader(range, taskName).openStore(snapshots, _ -> {});
   }
 
   /** Returns a loader that does {@link #openKeyedStore} in steps. Performs no I/O. */

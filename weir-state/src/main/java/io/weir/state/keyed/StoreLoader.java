@@ -3,6 +3,7 @@ package io.weir.state.keyed;
 import io.weir.protocol.job.KeyGroupRange;
 import io.weir.state.KeyedSnapshot;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +31,18 @@ public final class StoreLoader implements AutoCloseable {
    */
   public synchronized void preloadSnapshots(List<KeyedSnapshot> snapshots) {
     if (!closed) {
-      var _ = loadSnapshots(snapshots, false);
+      var _ = loadSnapshots(snapshots, false, _ -> {});
     }
   }
 
-  /** Returns a store with the entries of {@code snapshots} in the range, and closes the loader. */
-  public synchronized KeyedStore openStore(List<KeyedSnapshot> snapshots) {
+  /**
+   * Returns a store with the entries of {@code snapshots} in the range, and closes the loader.
+   *
+   * @param workListener takes the nanoseconds of each step, and can slow the load by blocking
+   */
+  public synchronized KeyedStore openStore(List<KeyedSnapshot> snapshots, LongConsumer workListener) {
     closed = true;
-    LayeredStore opened = loadSnapshots(snapshots, true);
+    LayeredStore opened = loadSnapshots(snapshots, true, workListener);
     store = null;
     return opened;
   }
@@ -49,9 +54,9 @@ public final class StoreLoader implements AutoCloseable {
     discardStore();
   }
 
-  private LayeredStore loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing) {
+  private LayeredStore loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
     try {
-      while (store == null || !store.loadSnapshots(snapshots, finishing)) {
+      while (store == null || !store.loadSnapshots(snapshots, finishing, workListener)) {
         discardStore();
         store = new LayeredStore(resources, range, taskName);
       }

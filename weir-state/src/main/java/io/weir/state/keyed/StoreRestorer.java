@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Fills an empty store from snapshots, within the worker's memory budget. */
@@ -31,6 +32,7 @@ final class StoreRestorer {
   private final ByteWriter selected = new ByteWriter();
   private final Map<KeyGroupRange, Part> partsByRange = new LinkedHashMap<>();
   private long memoryLimitBytes;
+  private LongConsumer workListener = _ -> {};
 
   StoreRestorer(
       NamespaceDirectory target,
@@ -50,8 +52,10 @@ final class StoreRestorer {
    * do not continue. Blocks.
    *
    * @param finishing true for the last call, after which the store can be used
+   * @param workListener takes the nanoseconds of each section of a delta, and of each loaded table
    */
-  boolean loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing) {
+  boolean loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
+    this.workListener = workListener;
     NativeMemory memory = resources.memory();
     memoryLimitBytes = finishing ? memory.getBudgetBytes() : memory.getBudgetBytes() / 4 * 3;
     List<KeyGroupRange> ranges = snapshots.stream().map(KeyedSnapshot::range).toList();
@@ -97,7 +101,11 @@ final class StoreRestorer {
       }
       target.history.addPoint(new RollbackPoint(0, snapshot, target.log.getInterval(), false), 1);
     }
-    target.listNamespaces().forEach(namespace -> namespace.layers.loadIfHot());
+    for (Namespace namespace : target.listNamespaces()) {
+      long startNanos = resources.scheduler().getNanoTime();
+      namespace.layers.loadIfHot();
+      workListener.accept(resources.scheduler().getNanoTime() - startNanos);
+    }
     return true;
   }
 
@@ -168,6 +176,7 @@ final class StoreRestorer {
     long unpackedBytes = 0;
     long checkedBytes = 0;
     while (input.getRemaining() > 0) {
+      long startNanos = resources.scheduler().getNanoTime();
       DeltaSection section = DeltaSection.CODEC.readValue(input);
       int byteCount = input.readInt();
       byte[] entries =
@@ -188,6 +197,7 @@ final class StoreRestorer {
       } else {
         layers.applyEntries(entries, 0, entries.length);
       }
+      workListener.accept(resources.scheduler().getNanoTime() - startNanos);
       unpackedBytes += entries.length;
       if (unpackedBytes - checkedBytes >= resources.memory().getBudgetBytes() / 256) {
         checkedBytes = unpackedBytes;

@@ -115,6 +115,22 @@ final class OverloadSimulationTest {
   }
 
   @Test
+  void addsTheSmallRegionsWorkerToMainOnlyOnceThatHelps() {
+    var scenario = new LoadScenario(4, 6, 1);
+    ScriptedWorker reserved = scenario.listWorkers(scenario.getSmallRegion()).getFirst();
+    scenario.updateLoads(load -> load.nanosPerRecord = 500);
+    scenario.getMainRegion().record().deployment().placement().workers().stream()
+        .skip(1)
+        .forEach(lost -> scenario.cluster.nodes.get(lost.id()).killNode());
+    scenario.cluster.advanceClock(60_000);
+    assertThat(scenario.listWorkers(scenario.getMainRegion())).hasSize(1).doesNotContain(reserved);
+
+    scenario.listWorkers(scenario.getMainRegion()).getFirst().load.nanosPerRecord = 2000;
+    scenario.cluster.advanceClock(90_000);
+    assertThat(scenario.listWorkers(scenario.getMainRegion())).contains(reserved);
+  }
+
+  @Test
   void throttlesNoFetchesForARegionThatIsCatchingUp() {
     var scenario = new LoadScenario(5, 10, 2);
     ScriptedLoad main = scenario.listWorkers(scenario.getMainRegion()).getFirst().load;

@@ -85,7 +85,10 @@ final class StorePreloadTest extends TieredStateFixture {
     }
     var stepNanos = new ArrayList<Long>();
 
-    storage.createStoreLoader(KeyGroupRange.ALL, "successor").openStore(readSnapshots(), stepNanos::add).close();
+    storage
+        .createStoreLoader(KeyGroupRange.ALL, "successor")
+        .openStore(readSnapshots(), stepNanos::add)
+        .close();
 
     // One step for each delta, and one for the table.
     assertThat(stepNanos).hasSizeGreaterThanOrEqualTo(4);

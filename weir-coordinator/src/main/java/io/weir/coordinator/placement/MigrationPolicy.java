@@ -10,6 +10,7 @@ import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Decides when the tasks of one attempt move to other workers without a failure. */
 public final class MigrationPolicy {
@@ -196,7 +197,14 @@ public final class MigrationPolicy {
   }
 
   private boolean canUseMoreWorkers(List<WorkerTable.Worker> candidates) {
-    List<NodeAddress> usable = createPool(candidates).listWorkers();
+    List<NodeAddress> usable =
+        placer
+            .omitReserved(
+                deployment.plan(),
+                createPool(candidates),
+                Set.copyOf(members),
+                placer.listSmallSiblings(deployment.job()))
+            .listWorkers();
     return placer.countUsefulWorkers(deployment.plan(), usable) > members.size();
   }
 }

@@ -147,6 +147,20 @@ public final class RegionPlacer {
   }
 
   /**
+   * Returns {@code pool} without the small regions' workers that are no {@code members}, if the
+   * other heaps hold the tasks. Loading and compiling there would delay the small region, so only
+   * {@link PlacementController} adds such a worker, once it has measured room.
+   */
+  WorkerPool omitReserved(
+      JobPlan plan, WorkerPool pool, Set<NodeAddress> members, List<Deployment> siblings) {
+    var omitted = new HashSet<>(listReserved(siblings));
+    omitted.removeAll(members);
+    WorkerPool remaining = pool.removeWorkers(omitted);
+    List<NodeAddress> workers = remaining.listWorkers();
+    return workers.size() < countRequiredWorkers(plan, workers) ? pool : remaining;
+  }
+
+  /**
    * Returns null if no worker is available.
    *
    * @param siblings the deployments of the job's other regions
@@ -194,7 +208,9 @@ public final class RegionPlacer {
       placement = Placer.rebalanceTasks(plan, selected, previous.plan(), previous.placement());
     } else {
       List<NodeAddress> survivors = workers.stream().filter(members::contains).toList();
-      placement = Placer.placeTasks(plan, selected.addRestricted(survivors), previous.placement());
+      WorkerPool targets =
+          selectIdlestWorkers(plan, omitReserved(plan, pool, members, siblings), members);
+      placement = Placer.placeTasks(plan, targets.addRestricted(survivors), previous.placement());
     }
     return WriteGroups.assignObjects(placement, spec);
   }
@@ -210,10 +226,13 @@ public final class RegionPlacer {
             .filter(vertex -> vertex.kind() != JobPlan.VertexKind.SINK)
             .mapToInt(JobPlan.Vertex::parallelism)
             .sum();
-    long minHeapBytes = workers.stream().mapToLong(workerTable::getHeapBytes).min().orElse(0);
-    return Math.min(
-        workers.size(),
-        Math.max(producerCount, HeapEstimate.countRequiredWorkers(plan, minHeapBytes)));
+    return Math.min(workers.size(), Math.max(producerCount, countRequiredWorkers(plan, workers)));
+  }
+
+  /** Returns how many of the smallest heap among {@code workers} hold the tasks. */
+  private int countRequiredWorkers(JobPlan plan, List<NodeAddress> workers) {
+    return HeapEstimate.countRequiredWorkers(
+        plan, workers.stream().mapToLong(workerTable::getHeapBytes).min().orElse(0));
   }
 
   /**

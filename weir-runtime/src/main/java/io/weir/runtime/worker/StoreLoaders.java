@@ -67,7 +67,8 @@ final class StoreLoaders {
   }
 
   /** Blocks. See {@link StoreLoader#openStore}. */
-  KeyedStore openStore(JobPlan plan, TaskId task, RestoredState restored, LongConsumer workListener) {
+  KeyedStore openStore(
+      JobPlan plan, TaskId task, RestoredState restored, LongConsumer workListener) {
     return takeLoader(StoreId.of(plan, task)).openStore(selectSnapshots(restored), workListener);
   }
 

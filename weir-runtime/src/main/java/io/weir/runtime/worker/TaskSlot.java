@@ -266,7 +266,9 @@ final class TaskSlot {
   }
 
   private KeyedStore openStore(RestoredState restored) {
-    return context.loaders().openStore(context.deployment().plan(), id, restored, loadThrottle::recordWork);
+    return context
+        .loaders()
+        .openStore(context.deployment().plan(), id, restored, loadThrottle::recordWork);
   }
 
   private JobPlan.Vertex getVertex() {

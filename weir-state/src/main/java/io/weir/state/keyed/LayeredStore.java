@@ -6,8 +6,8 @@ import io.weir.state.KeyedSnapshot;
 import io.weir.state.memory.NativeMemory;
 import io.weir.state.memory.TransientBytes;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,8 @@ public final class LayeredStore implements KeyedStore {
   }
 
   /** See {@link StoreRestorer#loadSnapshots}. */
-  boolean loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
+  boolean loadSnapshots(
+      List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
     return restorer.loadSnapshots(snapshots, finishing, workListener);
   }
 

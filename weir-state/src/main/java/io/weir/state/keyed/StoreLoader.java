@@ -40,7 +40,8 @@ public final class StoreLoader implements AutoCloseable {
    *
    * @param workListener takes the nanoseconds of each step, and can slow the load by blocking
    */
-  public synchronized KeyedStore openStore(List<KeyedSnapshot> snapshots, LongConsumer workListener) {
+  public synchronized KeyedStore openStore(
+      List<KeyedSnapshot> snapshots, LongConsumer workListener) {
     closed = true;
     LayeredStore opened = loadSnapshots(snapshots, true, workListener);
     store = null;
@@ -54,7 +55,8 @@ public final class StoreLoader implements AutoCloseable {
     discardStore();
   }
 
-  private LayeredStore loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
+  private LayeredStore loadSnapshots(
+      List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
     try {
       while (store == null || !store.loadSnapshots(snapshots, finishing, workListener)) {
         discardStore();

@@ -54,7 +54,8 @@ final class StoreRestorer {
    * @param finishing true for the last call, after which the store can be used
    * @param workListener takes the nanoseconds of each section of a delta, and of each loaded table
    */
-  boolean loadSnapshots(List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
+  boolean loadSnapshots(
+      List<KeyedSnapshot> snapshots, boolean finishing, LongConsumer workListener) {
     this.workListener = workListener;
     NativeMemory memory = resources.memory();
     memoryLimitBytes = finishing ? memory.getBudgetBytes() : memory.getBudgetBytes() / 4 * 3;

@@ -80,6 +80,21 @@ final class StandbyTest {
   }
 
   @Test
+  void keepsAStarvedWorkerUntilAnotherMachineHasProcessors() throws IOException {
+    startJob("a1", "b1", "c1");
+    NodeAddress member = getMember();
+    cluster.workers.forEach(worker -> worker.load.cpuShare = 0.1);
+    cluster.advanceClock(4000);
+
+    cluster.starveNode(member.id(), 10_000);
+    assertThat(getMember()).isEqualTo(member);
+
+    getWorker(getStandby()).load.cpuShare = 1;
+    cluster.starveNode(member.id(), 5000);
+    assertThat(getMember()).isNotEqualTo(member);
+  }
+
+  @Test
   void toleratesPausesOf300Millis() throws IOException {
     startJob("a1", "b1", "c1");
     for (int index = 0; index < 50; index++) {

@@ -6,6 +6,7 @@ import io.weir.coordinator.health.WorkerLoad;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -69,8 +70,13 @@ final class MovePlanner {
     if (starved.isEmpty()) {
       return null;
     }
+    List<WorkerTable.Worker> available = workers.listAvailable();
+    if (!hasBetterMachine(
+        available.stream().filter(worker -> !starved.contains(worker.address)).toList())) {
+      return null;
+    }
     List<WorkerTable.Worker> normal =
-        workers.listAvailable().stream()
+        available.stream()
             .filter(worker -> !worker.load.hasRecentStall(workers.getMillis()))
             .filter(worker -> worker.load.getUsage().cpuShare() > STARVED_SHARE)
             .toList();
@@ -104,6 +110,33 @@ final class MovePlanner {
     return lagging && (saturated || load.waitsForInput())
         ? planGrowth(load, saturated)
         : planShrinking(load);
+  }
+
+  /**
+   * Returns true if the {@code candidates} on some machine together get more of the processor time
+   * that they want than a starved worker. That one of them has no stall proves nothing: the kernel
+   * also runs an idle process promptly on a machine without room.
+   */
+  private static boolean hasBetterMachine(List<WorkerTable.Worker> candidates) {
+    List<WorkerTable.Worker> remaining = candidates;
+    while (!remaining.isEmpty()) {
+      NodeAddress sample = remaining.getFirst().address;
+      var others = new ArrayList<WorkerTable.Worker>();
+      double surplusThreads = 0;
+      for (WorkerTable.Worker worker : remaining) {
+        if (worker.address.sharesProcessorsWith(sample)) {
+          WorkerLoad.Usage usage = worker.load.getUsage();
+          surplusThreads += usage.runnableThreads() * (usage.cpuShare() - STARVED_SHARE);
+        } else {
+          others.add(worker);
+        }
+      }
+      if (surplusThreads >= 0) {
+        return true;
+      }
+      remaining = others;
+    }
+    return false;
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.protocol.net.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +74,20 @@ final class LeaderHandoverTest {
 
   private static List<NodeAddress> listMembers(SimulatedCluster cluster) {
     return cluster.getLastRecord().deployment().placement().workers();
+  }
+
+  @SeededTest(seedCount = 3)
+  void keepsItsLeaderWhileTheStoreIsSlowForAllReplicas(long seed) {
+    var cluster = new ScriptedCluster(2);
+    String leaderId = cluster.raft.getLeaderId();
+    var random = new Random(seed);
+    for (int second = 0; second < 600; second++) {
+      for (String id : SimulatedCluster.COORDINATOR_IDS) {
+        cluster.nodes.get(id).probeDelayMillis = random.nextInt(4800);
+      }
+      cluster.advanceClock(1000);
+      assertThat(cluster.raft.getLeaderId()).isEqualTo(leaderId);
+    }
   }
 
   private static List<String> listFollowerIds(SimulatedCluster cluster) {

@@ -61,6 +61,9 @@ final class SimulatedNode implements Scheduler, Network {
   /** The additional duration of each call to a sink's destination. */
   int sinkDelayMillis;
 
+  /** The additional duration of each of a coordinator's probes of the store. */
+  int probeDelayMillis;
+
   SimulatedNode(
       EventQueue queue,
       Map<String, SimulatedNode> nodesById,
@@ -134,8 +137,8 @@ final class SimulatedNode implements Scheduler, Network {
   public void executeBlocking(Runnable action) {
     int delayMillis =
         selectDelay(loadDelayMillis, frame -> frame.getMethodName().equals("startLoading"))
-            + selectDelay(
-                sinkDelayMillis, frame -> frame.getClassName().endsWith("ShardPublisher"));
+            + selectDelay(sinkDelayMillis, frame -> frame.getClassName().endsWith("ShardPublisher"))
+            + selectDelay(probeDelayMillis, frame -> frame.getMethodName().equals("probeStore"));
     scheduleAction(
         drawDelayNanos(5_000_000, 20, 200_000_000) + TimeUnit.MILLISECONDS.toNanos(delayMillis),
         action);

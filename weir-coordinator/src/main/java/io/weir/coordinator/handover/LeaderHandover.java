@@ -9,14 +9,10 @@ import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.control.ControlMessage;
 import io.weir.protocol.control.StallMeter;
-import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.format.WireFormat;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import io.weir.protocol.net.NodeAddress;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class LeaderHandover {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHandover.class);
   private static final long REPORT_INTERVAL_MILLIS = 1000;
-  private static final long STORE_TIMEOUT_MILLIS = 3000;
-  private static final int MAX_PROBE_LISTENER_COUNT = 16;
   private static final long OFFER_LIFETIME_MILLIS = 2500;
 
   /** How long a follower must repeat its offer. Longer than workers take to reach a new process. */
@@ -96,24 +90,21 @@ public final class LeaderHandover {
 
   private record OfferPeriod(long startMillis, long lastMillis) {}
 
-  private final Scheduler scheduler;
   private final Network network;
   private final ReplicatedLog log;
   private final ReplicatedState state;
-  private final JobStore store;
+  private final StoreCheck storeCheck;
   private final LogProber logProber;
   private final WorkerTable workers;
-  private final Executor mailbox;
   private final StallMeter stallMeter;
 
   private final Map<String, OfferPeriod> offersByReplica = new HashMap<>();
   private final Map<String, Long> replyMillisByReplica = new HashMap<>();
   private List<JobSpec> blockedRegions = List.of();
 
-  /** The listeners of the probe in progress, of which there is one unless it is empty. */
-  private final List<Runnable> probeListeners = new ArrayList<>();
+  /** From the leader's last report. */
+  private boolean leaderReachesStore = true;
 
-  private long storeReachedMillis;
   private long lastStallMillis = Long.MIN_VALUE;
   private long starvationStartMillis = Long.MAX_VALUE;
   private long nextStarvationMillis = Long.MIN_VALUE;
@@ -130,18 +121,15 @@ public final class LeaderHandover {
       LogProber logProber,
       WorkerTable workers,
       Executor mailbox) {
-    this.scheduler = scheduler;
     this.network = network;
     this.log = log;
     this.state = state;
-    this.store = store;
+    storeCheck = new StoreCheck(scheduler, store, network.getLocalAddress().id(), mailbox);
     this.logProber = logProber;
     this.workers = workers;
-    this.mailbox = mailbox;
 
     stallMeter = new StallMeter(scheduler);
     stallMeter.scheduleSample();
-    storeReachedMillis = workers.getMillis();
     network.setReceiver(
         Network.HANDOVER_PROTOCOL,
         (sender, bytes) ->
@@ -161,15 +149,18 @@ public final class LeaderHandover {
       log.listPeers().forEach(peer -> sendMessage(peer, new Starvation()));
     }
     if (!leading) {
-      storeReachedMillis = nowMillis;
+      storeCheck.clearFailures();
       offersByReplica.clear();
     } else if (nowMillis >= nextReportMillis && !log.listPeers().isEmpty()) {
       nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
-      probeStore(() -> storeReachedMillis = workers.getMillis());
+      storeCheck.probeStore(() -> {});
       blockedRegions = logProber.probeAllLogs();
       var report =
           new Report(
-              reachesStore(), workers.countReachable(), blockedRegions, listUnreachableRoots());
+              storeCheck.reachesStore(),
+              workers.countReachable(),
+              blockedRegions,
+              listUnreachableRoots());
       log.listPeers().forEach(peer -> sendMessage(peer, report));
     }
   }
@@ -202,7 +193,7 @@ public final class LeaderHandover {
   private void handleStarvation(NodeAddress leader) {
     long nowMillis = workers.getMillis();
     if (lastStallMillis < nowMillis - MIN_NORMAL_MILLIS && nowMillis >= nextReliefMillis) {
-      probeStore(() -> sendMessage(leader, new Relief(workers.countReachable())));
+      storeCheck.probeStore(() -> sendMessage(leader, new Relief(workers.countReachable())));
     }
   }
 
@@ -217,10 +208,6 @@ public final class LeaderHandover {
     }
   }
 
-  private boolean reachesStore() {
-    return workers.getMillis() - storeReachedMillis < STORE_TIMEOUT_MILLIS;
-  }
-
   private void handleMessage(String senderId, Message message) {
     log.listPeers().stream()
         .filter(peer -> peer.id().equals(senderId))
@@ -231,13 +218,14 @@ public final class LeaderHandover {
                 case Offer offer -> handleOffer(senderId, offer);
                 case Starvation _ -> handleStarvation(peer);
                 case Relief relief -> handleRelief(senderId, relief);
-                case VoteQuery _ -> probeStore(() -> sendMessage(peer, new VoteReply()));
+                case VoteQuery _ -> storeCheck.probeStore(() -> sendMessage(peer, new VoteReply()));
                 case VoteReply _ -> replyMillisByReplica.put(senderId, workers.getMillis());
               }
             });
   }
 
   private void handleReport(NodeAddress leader, Report report) {
+    leaderReachesStore = report.reachesStore();
     int workerCount = workers.countReachable();
     if (2 * workerCount < report.workerCount()
         || stallMeter.getScore() >= StallMeter.STARVED_SCORE) {
@@ -261,7 +249,14 @@ public final class LeaderHandover {
     replyMillisByReplica
         .values()
         .removeIf(millis -> workers.getMillis() - millis > OFFER_LIFETIME_MILLIS);
-    probeStore(() -> sendMessage(leader, new Offer(1 + replyMillisByReplica.size())));
+    boolean answersOutage = !leaderReachesStore;
+    storeCheck.probeStore(
+        () -> {
+          // On a store that is slow for all, late offers would join the leader's short outages.
+          if (!answersOutage || !leaderReachesStore) {
+            sendMessage(leader, new Offer(1 + replyMillisByReplica.size()));
+          }
+        });
   }
 
   private void handleOffer(String replicaId, Offer offer) {
@@ -275,7 +270,8 @@ public final class LeaderHandover {
             .startMillis();
     offersByReplica.put(replicaId, new OfferPeriod(startMillis, nowMillis));
     // A replica cannot vote without the store.
-    boolean electable = reachesStore() || 2 * offer.voterCount() > log.listPeers().size() + 1;
+    boolean electable =
+        storeCheck.reachesStore() || 2 * offer.voterCount() > log.listPeers().size() + 1;
     if (electable
         && nowMillis - startMillis >= MIN_OFFER_MILLIS
         && nowMillis >= nextHandoverMillis) {
@@ -283,37 +279,12 @@ public final class LeaderHandover {
       LOGGER.warn(
           "replica={} takes over, since this leader has reachesStore={}, workerCount={}, blockedRegionIds={} and unreachableRootIds={}",
           replicaId,
-          reachesStore(),
+          storeCheck.reachesStore(),
           workers.countReachable(),
           blockedRegions.stream().map(JobSpec::id).toList(),
           listUnreachableRoots().stream().map(NodeAddress::id).toList());
       log.transferLeadership(replicaId);
     }
-  }
-
-  /** Runs {@code listener} after a successful write, which concurrent calls share. */
-  private void probeStore(Runnable listener) {
-    if (!probeListeners.isEmpty()) {
-      if (probeListeners.size() < MAX_PROBE_LISTENER_COUNT) {
-        probeListeners.add(listener);
-      }
-      return;
-    }
-    probeListeners.add(listener);
-    scheduler.executeBlocking(
-        () -> {
-          try {
-            String name =
-                StoreProbe.writeProbe(store.getObjectStore(), network.getLocalAddress().id());
-            // Only a listing verifies the identity of a store on a server.
-            var _ = store.getObjectStore().listObjects(name, "");
-            mailbox.execute(() -> List.copyOf(probeListeners).forEach(Runnable::run));
-          } catch (IOException | UncheckedIOException _) {
-            // The missing call of the listener is the result.
-          } finally {
-            mailbox.execute(probeListeners::clear);
-          }
-        });
   }
 
   private void sendMessage(NodeAddress peer, Message message) {

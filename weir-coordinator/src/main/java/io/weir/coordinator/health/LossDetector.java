@@ -168,7 +168,7 @@ public final class LossDetector {
             ? null
             : findUnreachableMember(unreachableTimeoutMillis);
     if (unreachable != null && !workers.listAvailable().isEmpty()) {
-      workers.quarantineWorker(unreachable);
+      workers.getQuarantine().quarantineWorker(unreachable);
       return new Loss(describeUnreachable(unreachable), true);
     }
     // Reports from a slow start can outlive its first commit. Later ones count despite commits,
@@ -222,7 +222,7 @@ public final class LossDetector {
     List<Worker> removed = conflicts.removeConflicts();
     boolean networkFault = removed.stream().allMatch(this::isHealthy);
     List<Worker> evicted = networkFault ? removed : removed.subList(0, 1);
-    evicted.forEach(workers::quarantineWorker);
+    evicted.forEach(workers.getQuarantine()::quarantineWorker);
     String others = evicted.size() == 1 ? "" : ", and so are " + (evicted.size() - 1) + " more";
     return new Loss(
         evicted.getFirst().address.id() + " is cut off from its peers" + others, networkFault);

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the workers have reported to a replica, and which of them can take tasks. */
@@ -27,8 +26,6 @@ public final class WorkerTable {
 
   /** Every worker sends a heartbeat each second, so a longer gap is a pause or a network fault. */
   static final long MAX_REGULAR_GAP_MILLIS = 1200;
-
-  private static final long QUARANTINE_MILLIS = 30_000;
 
   static final int MAX_MISSED_PROBE_COUNT = 6;
 
@@ -124,6 +121,8 @@ public final class WorkerTable {
   private final Scheduler scheduler;
   private final Release localRelease;
   private final Map<NodeAddress, Worker> workers = new LinkedHashMap<>();
+  private final WorkerQuarantine quarantine =
+      new WorkerQuarantine(this, workers.values(), absences);
 
   /** The process of each id that has sent the last heartbeat, also if it has ended. */
   private final Map<String, Worker> latestById = new HashMap<>();
@@ -166,9 +165,7 @@ public final class WorkerTable {
     worker.heartbeat = heartbeat;
     worker.load.recordHeartbeat(heartbeat, getMillis());
     worker.silenceTimeoutMillis = scaleTimeout(SILENCE_MILLIS);
-    if (isStarved(sender) && hasAvoidedStarvation(sender.hostLabel())) {
-      extendStarvation(worker);
-    }
+    quarantine.recordHeartbeat(worker);
     worker.reports = heartbeat.reports().isEmpty() ? worker.reports : heartbeat.reports();
     ended.remove(sender);
     if (getMillis() - firstRefusalMillis.getOrDefault(sender, getMillis())
@@ -179,7 +176,7 @@ public final class WorkerTable {
     boolean anyEnded = false;
     for (ControlMessage.Suspicion suspicion : heartbeat.suspicions()) {
       anyEnded |= suspicion.processEnded() && markEnded(suspicion.peer());
-      extendQuarantine(worker, workers.get(suspicion.peer()));
+      quarantine.extendQuarantine(worker, workers.get(suspicion.peer()));
     }
     return anyEnded;
   }
@@ -304,6 +301,10 @@ public final class WorkerTable {
     return keepalives;
   }
 
+  public WorkerQuarantine getQuarantine() {
+    return quarantine;
+  }
+
   public CrashHistory getCrashes() {
     return crashes;
   }
@@ -352,41 +353,6 @@ public final class WorkerTable {
   public boolean isStarved(NodeAddress address) {
     Worker worker = workers.get(address);
     return worker != null && (worker.load.isStarved() || keepalives.starvesAlone(address));
-  }
-
-  /**
-   * Makes the starved workers, and those with stalls on the same hosts, unavailable until they have
-   * run normally for 30 s, or longer after earlier absences.
-   */
-  public void avoidStarvedWorkers() {
-    Set<String> starvedHosts =
-        workers.keySet().stream()
-            .filter(this::isStarved)
-            .map(NodeAddress::hostLabel)
-            .collect(Collectors.toSet());
-    workers.values().stream()
-        .filter(
-            worker ->
-                (worker.heartbeat.stallScore() > 0 || isStarved(worker.address))
-                    && starvedHosts.contains(worker.address.hostLabel()))
-        .forEach(this::extendStarvation);
-  }
-
-  /** A verdict from keepalives precedes the heartbeats of the host's other workers. */
-  private boolean hasAvoidedStarvation(String hostLabel) {
-    long nowMillis = getMillis();
-    return workers.values().stream()
-        .filter(worker -> worker.starvationEndMillis >= nowMillis)
-        .anyMatch(
-            worker -> worker.address.hostLabel().equals(hostLabel) && isStarved(worker.address));
-  }
-
-  private void extendStarvation(Worker worker) {
-    String id = worker.address.id();
-    if (worker.starvationEndMillis < getMillis()) {
-      absences.recordAbsence(id, getMillis());
-    }
-    worker.starvationEndMillis = getMillis() + absences.scaleDelay(id, QUARANTINE_MILLIS);
   }
 
   public @Nullable Worker getWorker(NodeAddress address) {
@@ -475,10 +441,6 @@ public final class WorkerTable {
     return timeoutMillis * timeoutFactor.computeFactor(workers.values(), getMillis());
   }
 
-  void quarantineWorker(Worker worker) {
-    worker.quarantineEndMillis = getMillis() + QUARANTINE_MILLIS;
-  }
-
   /**
    * Workers that failed at one instant sent their last heartbeats up to a period apart. This keeps
    * the next attempt off those whose timeout has yet to pass, until their next heartbeat.
@@ -494,18 +456,6 @@ public final class WorkerTable {
     }
   }
 
-  /** Keeps a worker out of the placements while it and one that can take tasks lack a link. */
-  private void extendQuarantine(Worker reporter, @Nullable Worker suspect) {
-    if (suspect != null
-        && isResponsive(suspect)
-        && (reporter.quarantineEndMillis >= getMillis())
-            != (suspect.quarantineEndMillis >= getMillis())) {
-      Worker quarantined = reporter.quarantineEndMillis >= getMillis() ? reporter : suspect;
-      quarantined.quarantineEndMillis =
-          Math.max(quarantined.quarantineEndMillis, getMillis() + SILENCE_MILLIS);
-    }
-  }
-
   /** Returns true if the only evidence against a worker is this replica's link to it. */
   public boolean hasOnlyLinkFault(NodeAddress address) {
     Worker worker = workers.get(address);
@@ -518,7 +468,7 @@ public final class WorkerTable {
     return getUnreachableMillis(worker.address) < worker.silenceTimeoutMillis;
   }
 
-  private boolean isResponsive(@Nullable Worker worker) {
+  boolean isResponsive(@Nullable Worker worker) {
     return worker != null && getMillis() - worker.lastSeenMillis < worker.silenceTimeoutMillis;
   }
 }

@@ -146,7 +146,7 @@ final class PlacementController {
     String reason =
         switch (move.change()) {
           case Move.LeaveStarved _ -> {
-            workers.avoidStarvedWorkers();
+            workers.getQuarantine().avoidStarvedWorkers();
             yield "run less than a third of the time";
           }
           case Move.LeaveSlow(Set<NodeAddress> slow) -> {

@@ -58,6 +58,33 @@ It also fired when the load started, and in both runs with a lost zone. I had gi
 
 These rules were checked only in the simulator. A source task on the alert worker's machine is still limited with the window tasks there, and then holds the watermark.
 
+### The recovery of `main`
+
+The standard `half-capacity` run of 601ff79b had an alert p99 of 11.8 s, all of it from the first 36 s after the loss. For 20 s, the alert region advanced at 0.4 times real time, although the throttle had almost stopped the reads of `main`.
+It then caught up, and alerts took at most 0.95 s, also through the workers' return. So the throttle worked once `main` had recovered, and did not limit the recovery.
+
+A smaller run (100,000 readings/s, the survivors on one core that other programs shared) shows which threads take the time. In cores, and for intervals of 4 s from the loss:
+
+| threads | 0 to 4 s | 4 to 8 s | 8 to 12 s | 20 to 24 s |
+| --- | --- | --- | --- | --- |
+| both workers | 0.51 | 0.54 | 0.41 | 0.47 |
+| the alert region's | 0.06 | 0.07 | 0.05 | 0.09 |
+| the JIT compilers | 0.13 | 0.15 | 0.13 | 0.13 |
+| the blocking threads of `main`, which load state and open writers | at least 0.16 | at least 0.10 | at least 0.05 | 0.02 |
+
+The duty cycle reached neither of the last two, and the kernel gives each of their threads as much as one of the alerts'. With two workers left, `main` also moved onto the alert worker, where its code was cold.
+At 200,000 readings/s on one core, the load there took 21 s and 0.10 to 0.35 cores, beside 0.2 to 0.35 for the alerts.
+
+| option | verdict |
+| --- | --- |
+| a lower scheduling priority for those threads | Not built. A thread inherits it and cannot raise it again, and it does nothing for another process in its own scheduling group. |
+| never use a small region's worker on the same machine | Not built. Two containers with their own quotas would lose half of `main`'s capacity. |
+| **a loss adds no worker of a small region** | Chosen. The controller can still move tasks there, once it has measured room. |
+| **the duty cycle also paces the replay of deltas** | Chosen. The remaining worker's load would otherwise take its process's whole share of the cores. |
+
+With both, one standard run with debug logs had an alert p99 of 181 ms and a largest delay of 445 ms, and the lag fell 22 s after the workers' return. They were not timed apart, and that run had 3 cores where the earlier one had 2.
+The windows pay for it: they read 10% of the input instead of 23%. All 41 tasks of `main` then share one heap, whose collector took 0.15 to 0.57 cores, and their load took 22 s.
+
 ## One controller
 
 A move is a rent-or-buy decision: it is made once the delay that it would have saved exceeds its cost. The former timeouts follow from that. A starved alert worker has lost 0.7 s when it is first reported, which already pays for the move.
@@ -89,6 +116,29 @@ Heartbeats were up to 15.8 s apart, and most of the late ones reported starvatio
 A worker's timeout for counting as available is fixed at its last heartbeat. Otherwise the shortage that a recovery causes would make the lost worker available again.
 `StarvedClusterTest` has the three verdicts. The run with 120 workers was not repeated.
 
+### A starved worker on a saturated machine
+
+`benchmarks/scale` failed twice, with alert delays of 3.3 and 4.6 s. My guess had been the first window closes in cold code. A sample of each second of the second run showed otherwise:
+
+| seconds of load | event | cores used, of 26 | largest alert delay |
+| --- | --- | --- | --- |
+| -13 and -1 | Two alert workers are left as starved. The workers with stalls on starved hosts are avoided too, and `main` rolls back to 890 workers. | 26 | |
+| until 57 | Two preparations of five rounds each precede `main`'s return to them. | 22 to 26 | 0.8 to 6.0 s |
+| 59 to 64 | nothing | 13 to 16 | 0.3 to 0.7 s |
+
+An alert worker needs 0.21 cores there, and got about 0.10 of the saturated machine, so it was starved. But a move could not help. Its witnesses had no stalls because they had little to do: the kernel runs an idle process promptly.
+The 3 rollbacks of the first `busy-cores` run have the same shape, with one move of the alerts and two of `main`.
+
+| option | verdict |
+| --- | --- |
+| count all loopback addresses as one machine | Not built. A worker that is stopped nine tenths of the time would then be left only after 3 s. |
+| subtract the timer's wait for a processor from the stall score | Not built. Collection pauses of up to 1.4 s, which the same shortage caused, would still count. |
+| a majority of workers with a good share of their own | Not built. An idle worker has no measurable share, and counts as good. |
+| **some machine's other workers together get a third of the time that they want** | Chosen. The busy workers dominate that sum, as a moved task would. |
+
+The shares are up to 2.5 s old, so a shortage that begins at once on a small cluster can still cause one move.
+A preparation also remains dear on such a machine: its workers used twice their usual CPU time for as long as it lasted.
+
 ## The missing cores
 
 A status once asked for 23,597 cores. A new attempt reports a lag of 0 and then its whole backlog, which counted as input: in one run, 24 million readings within one sample. And a region that reads almost nothing has no meaningful CPU time per record.
@@ -100,6 +150,10 @@ The leader measures its stalls as a worker does, and a follower without any take
 It then stands, since it may be the only one with all committed entries.
 Where leading itself starved each replica, the simulator counted 21 handovers in a minute. A replica that has handed over now offers no relief for 5 minutes, which leaves 2.
 
+In both of those runs with 1,000 workers, the leader also handed over during the deployment, because it seemed not to reach the store. I have no timings of its probes, and found two ways in which a slowness that all replicas share had that effect.
+The outage was counted from the last success that the mailbox had handled, so a backlog counted although no probe was pending. And a follower sent its offer after its own write, however late, which joined two outages of under 2 s.
+`LeaderHandoverTest` reproduces the second with probes of up to 4.8 s.
+
 ## Misses
 
 An alert worker that runs a tenth of the time cost 1.5 and 1.6 s on 5 and 2 cores, against a target of 1 s. The move took 0.1 s, but the verdict came after 1.5 s: the stall score needs over a second to reach its threshold, and the worker fell behind meanwhile.
@@ -107,24 +161,6 @@ The threshold is the one with which an earlier run on 16 cores had 0.8 s. A lowe
 
 I first let a small region grow when it was 90% busy, as the former rule did at 75%. In `half-capacity` on two contended cores, it kept its alerts below a second, and then spread onto the returned workers.
 Those were cold and shared its cores, so the alerts were 11 s late. A growth now needs a lag. I have not repeated the run.
-
-The standard `half-capacity` run of 601ff79b had an alert p99 of 11.8 s, all of it from the first 36 s after the loss. For 20 s, the alert region advanced at 0.4 times real time, although the throttle had almost stopped the reads of `main`.
-It then caught up, and alerts took at most 0.95 s, also through the workers' return. So the throttle works once `main` has recovered, and does not limit the recovery.
-
-A smaller run (100,000 readings/s, the survivors on one core that other programs shared) shows which threads take the time. In cores, and for intervals of 4 s from the loss:
-
-| threads | 0 to 4 s | 4 to 8 s | 8 to 12 s | 20 to 24 s |
-| --- | --- | --- | --- | --- |
-| both workers | 0.51 | 0.54 | 0.41 | 0.47 |
-| the alert region's | 0.06 | 0.07 | 0.05 | 0.09 |
-| the JIT compilers | 0.13 | 0.15 | 0.13 | 0.13 |
-| the blocking threads of `main`, which load state and open writers | at least 0.16 | at least 0.10 | at least 0.05 | 0.02 |
-
-A duty cycle reaches neither of the last two, and the kernel gives each of their threads as much as one of the alerts'. With two workers left, `main` also moves onto the alert worker, where its code is cold.
-The designs to try are a lower scheduling priority for those threads, whose drawbacks are above, and keeping `main` off the alert worker while its other workers share that machine. Neither was built.
-
-`benchmarks/scale` with 1,000 workers had no false rollback in its one run at 601ff79b, and missed its limit of 3 s by 0.35 s. The peaks of 4.0 and 3.3 s were 28 s apart, so they are probably the first two window closes, in cold code.
-During its deployment, the leader also handed over once, because it seemed not to reach the store.
 
 ## Not built
 

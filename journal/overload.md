@@ -134,7 +134,8 @@ The 3 rollbacks of the first `busy-cores` run have the same shape, with one move
 | count all loopback addresses as one machine | Not built. A worker that is stopped nine tenths of the time would then be left only after 3 s. |
 | subtract the timer's wait for a processor from the stall score | Not built. Collection pauses of up to 1.4 s, which the same shortage caused, would still count. |
 | a majority of workers with a good share of their own | Not built. An idle worker has no measurable share, and counts as good. |
-| **some machine's other workers together get a third of the time that they want** | Chosen. The busy workers dominate that sum, as a moved task would. |
+| some machine's other workers together get a third of the time that they want | Kept, but **it failed alone**: the next run had the same two moves, and 3.7 s. The share counts only event-loop threads, and a deployment presumably keeps other threads busy. |
+| **and no other host's worker on those processors was starved within 10 s, or stalls under the same region's load** | Chosen. In both sampled runs, over 100 workers were avoided with the first verdict, so several other hosts had starved workers at that moment. |
 
 The shares are up to 2.5 s old, so a shortage that begins at once on a small cluster can still cause one move.
 A preparation also remains dear on such a machine: its workers used twice their usual CPU time for as long as it lasted.

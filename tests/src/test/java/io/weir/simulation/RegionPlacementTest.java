@@ -271,6 +271,42 @@ final class RegionPlacementTest {
   }
 
   @Test
+  void movesNothingWhileSeveralHostsStarveOnTheSameProcessors() {
+    tcpHosts = label -> label.replace("host-", "127.0.1.");
+    startJob(8, 1, 60, 2);
+    NodeAddress first = getSmallWorker();
+
+    nodes.get("worker-1").pausesBriefly = true;
+    starveWorkers(List.of("worker-1"), 100, 4000);
+    starveWorkers(List.of(first.id(), "worker-1"), 100, 10_000);
+    assertThat(listAttempts()).containsExactly(1, 1);
+
+    advanceClock(12_000);
+    starveWorkers(List.of(first.id()), 100, 1500);
+    assertThat(getSmallWorker()).isNotEqualTo(first);
+  }
+
+  @Test
+  void movesNothingWhileAnotherMemberStallsOnTheSameProcessors() {
+    tcpHosts = label -> label.replace("host-", "127.0.1.");
+    submitJob(
+        8,
+        1,
+        60,
+        Map.of(
+            ScriptedWorker.REGION_PARAMETER, "4", RuntimeParameters.SMALL_REGION_MIN_WORKERS, "2"));
+    advanceClock(30_000);
+    List<NodeAddress> members = getDeployment(true).placement().workers();
+
+    for (int second = 0; second < 10; second++) {
+      pauseNode(members.getLast().id(), 400);
+      starveWorkers(List.of(members.getFirst().id()), 100, 1000);
+    }
+
+    assertThat(listAttempts()).containsExactly(1, 1);
+  }
+
+  @Test
   void leavesAPersistentlyStarvedOrSilentWorkerOfTheOnlyMachine() {
     tcpHosts = _ -> "127.0.0.1";
     startJob(5, 1, 60, 2);

@@ -11,9 +11,6 @@ final class TimeoutFactor {
   /** Makes the silence timeout twice the longest measured gap of a starved worker's heartbeats. */
   private static final int SHORTAGE_FACTOR = 10;
 
-  /** Spans the gaps in the heartbeats of most starved workers. */
-  private static final long STARVATION_WINDOW_MILLIS = 10_000;
-
   /** The update visits every worker. */
   private static final long UPDATE_INTERVAL_MILLIS = 250;
 
@@ -28,7 +25,7 @@ final class TimeoutFactor {
       for (WorkerTable.Worker worker : workers) {
         if (nowMillis - worker.lastSeenMillis < SHORTAGE_FACTOR * WorkerTable.SILENCE_MILLIS) {
           recentCount++;
-          starvedCount += worker.load.wasStarvedSince(nowMillis - STARVATION_WINDOW_MILLIS) ? 1 : 0;
+          starvedCount += worker.load.wasRecentlyStarved(nowMillis) ? 1 : 0;
         }
       }
       factor = 2 * starvedCount > recentCount ? SHORTAGE_FACTOR : 1;

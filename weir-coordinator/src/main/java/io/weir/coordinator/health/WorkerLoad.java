@@ -11,6 +11,9 @@ public final class WorkerLoad {
   /** A stall score decays within 500 ms, so one says little. */
   private static final long STALL_WINDOW_MILLIS = 3000;
 
+  /** Spans the gaps in the heartbeats of most starved workers. */
+  private static final long STARVATION_WINDOW_MILLIS = 10_000;
+
   private static final long CPU_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** Below this load, the wait for a processor is mostly the latency of a wake-up. */
@@ -78,8 +81,8 @@ public final class WorkerLoad {
     return isStarved() && lastStallMillis - starvationStartMillis >= STALL_WINDOW_MILLIS;
   }
 
-  boolean wasStarvedSince(long timeMillis) {
-    return lastStarvationMillis >= timeMillis;
+  public boolean wasRecentlyStarved(long nowMillis) {
+    return lastStarvationMillis >= nowMillis - STARVATION_WINDOW_MILLIS;
   }
 
   public boolean hasRecentStall(long nowMillis) {

@@ -6,8 +6,8 @@ import io.weir.coordinator.health.WorkerLoad;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,7 @@ final class MovePlanner {
     }
     List<WorkerTable.Worker> available = workers.listAvailable();
     if (!hasBetterMachine(
-        available.stream().filter(worker -> !starved.contains(worker.address)).toList())) {
+        available, members.stream().filter(starved::contains).findFirst().orElseThrow())) {
       return null;
     }
     List<WorkerTable.Worker> normal =
@@ -113,30 +113,48 @@ final class MovePlanner {
   }
 
   /**
-   * Returns true if the {@code candidates} on some machine together get more of the processor time
-   * that they want than a starved worker. That one of them has no stall proves nothing: the kernel
-   * also runs an idle process promptly on a machine without room.
+   * Returns true if some machine would not starve the tasks of {@code starved} too. That one of its
+   * workers has no stall proves nothing: the kernel also runs an idle process promptly on a machine
+   * without room. See journal/overload.md.
    */
-  private static boolean hasBetterMachine(List<WorkerTable.Worker> candidates) {
-    List<WorkerTable.Worker> remaining = candidates;
+  private boolean hasBetterMachine(List<WorkerTable.Worker> available, NodeAddress starved) {
+    List<WorkerTable.Worker> remaining =
+        available.stream().filter(worker -> !worker.address.equals(starved)).toList();
     while (!remaining.isEmpty()) {
       NodeAddress sample = remaining.getFirst().address;
-      var others = new ArrayList<WorkerTable.Worker>();
-      double surplusThreads = 0;
-      for (WorkerTable.Worker worker : remaining) {
-        if (worker.address.sharesProcessorsWith(sample)) {
-          WorkerLoad.Usage usage = worker.load.getUsage();
-          surplusThreads += usage.runnableThreads() * (usage.cpuShare() - STARVED_SHARE);
-        } else {
-          others.add(worker);
-        }
-      }
-      if (surplusThreads >= 0) {
+      Map<Boolean, List<WorkerTable.Worker>> groups =
+          remaining.stream()
+              .collect(
+                  Collectors.partitioningBy(worker -> worker.address.sharesProcessorsWith(sample)));
+      if (hasRoom(requireNonNull(groups.get(true)), starved)) {
         return true;
       }
-      remaining = others;
+      remaining = requireNonNull(groups.get(false));
     }
     return false;
+  }
+
+  /**
+   * Workers that share processors must together get more of the time that they want than a starved
+   * one. None of another host than {@code starved} may have been starved, or stall under the same
+   * small region's load.
+   */
+  private boolean hasRoom(List<WorkerTable.Worker> group, NodeAddress starved) {
+    long nowMillis = workers.getMillis();
+    double surplusThreads = 0;
+    for (WorkerTable.Worker worker : group) {
+      boolean lacksProcessors =
+          worker.load.wasRecentlyStarved(nowMillis)
+              || (small
+                  && worker.load.hasRecentStall(nowMillis)
+                  && members.contains(worker.address));
+      if (lacksProcessors && !worker.address.sharesMachineWith(starved)) {
+        return false;
+      }
+      WorkerLoad.Usage usage = worker.load.getUsage();
+      surplusThreads += usage.runnableThreads() * (usage.cpuShare() - STARVED_SHARE);
+    }
+    return surplusThreads >= 0;
   }
 
   /**

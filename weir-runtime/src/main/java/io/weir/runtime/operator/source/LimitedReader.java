@@ -81,7 +81,7 @@ final class LimitedReader implements SourceReader<Object> {
     }
 
     // A reader may answer only in a poll, and the task's time waits for the answer.
-    if (isLimited() && !hasPendingRequests() && partitions.stream().allMatch(this::isAtLimit)) {
+    if (isLimited() && !hasPendingRequests() && areAllAtLimits()) {
       return false;
     }
     var limited = new LimitedOutput(output);
@@ -96,6 +96,10 @@ final class LimitedReader implements SourceReader<Object> {
       replaceReader();
     }
     return hasMore || limited.truncated;
+  }
+
+  boolean areAllAtLimits() {
+    return partitions.stream().allMatch(this::isAtLimit);
   }
 
   /** Continues with a new reader at the positions of the unfinished partitions. */
@@ -200,7 +204,8 @@ final class LimitedReader implements SourceReader<Object> {
   @Override
   public void setFetchInterval(Duration interval) {
     fetchInterval = interval;
-    reader.setFetchInterval(interval);
+    // All regions wait until this one has read up to the offsets of their cut.
+    reader.setFetchInterval(limits.hasLimits() ? Duration.ZERO : interval);
   }
 
   @Override

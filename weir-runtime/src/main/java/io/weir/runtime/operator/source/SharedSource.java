@@ -34,6 +34,9 @@ public final class SharedSource implements LimitedReader.Limits {
   /** The leader repeats the limits of a cut. Without it, the task resumes reading. */
   private static final long LIMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** How long a snapshot waits for the records below new limits, to save the cut another round. */
+  private static final long APPROACH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** The stored form of a partition that was discovered after the source's start. */
   record Start(int partition, long logTime, boolean agreed) {}
 
@@ -50,6 +53,7 @@ public final class SharedSource implements LimitedReader.Limits {
   private @Nullable Map<Integer, Long> offsetLimits;
   private final Map<Integer, Long> endOffsets = new TreeMap<>();
   private long directiveCount;
+  private long approachDeadlineNanos;
 
   SharedSource(
       OperatorContext context,
@@ -114,6 +118,13 @@ public final class SharedSource implements LimitedReader.Limits {
     return offsetLimits == null
         ? Long.MAX_VALUE
         : offsetLimits.getOrDefault(partition, Long.MIN_VALUE);
+  }
+
+  /** Returns true while a snapshot should wait until the task has read up to a cut's offsets. */
+  boolean isApproachingLimits() {
+    return offsetLimits != null
+        && context.scheduler().getNanoTime() - approachDeadlineNanos < 0
+        && !reader.areAllAtLimits();
   }
 
   /**
@@ -186,6 +197,10 @@ public final class SharedSource implements LimitedReader.Limits {
     }
     if (!committedOffsets.isEmpty()) {
       reader.acknowledgeOffsets(committedOffsets);
+    }
+    if (directive.offsetLimits() != null && !directive.offsetLimits().equals(offsetLimits)) {
+      approachDeadlineNanos = context.scheduler().getNanoTime() + APPROACH_TIMEOUT_NANOS;
+      context.scheduler().scheduleAction(APPROACH_TIMEOUT_NANOS, context.wakeUp());
     }
     offsetLimits = directive.offsetLimits();
     long expectedCount = ++directiveCount;

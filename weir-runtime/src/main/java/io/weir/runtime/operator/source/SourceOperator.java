@@ -226,6 +226,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       // A cut and a repair need all decided records behind the source.
       return true;
     }
+    if (shared != null && context.signals().isDraining()) {
+      return shared.isApproachingLimits();
+    }
     return fusedOperator != null
         && !context.signals().isDraining()
         && !alignment.mustPause(time)

@@ -83,6 +83,13 @@ public final class FaultyJob implements Job {
     }
     Path input = Path.of(parameters.getString("input"));
     Path output = Path.of(parameters.getString("output"));
+    if (fault.startsWith("everywhere-")) {
+      // A second source gives the job a second worker.
+      graph
+          .readFrom("copy", FileSource.followFiles(input, FileFormat.ofCsv(Row.class)))
+          .writeTo(
+              "copies", FileSink.of(output.resolveSibling("copies"), FileFormat.ofCsv(Row.class)));
+    }
     graph
         .readFrom("input", FileSource.followFiles(input, FileFormat.ofCsv(Row.class)))
         .map(

@@ -54,7 +54,7 @@ final class FaultSchedule {
     STOP_JOB,
     /** A worker of a declared region misses its keepalives, and usually goes on working. */
     FALSE_SUSPICION,
-    /** A standby or the target of a move fails soon after one of the messages that it needs. */
+    /** A node fails soon after it has received one of the {@link #MOVE_STEPS}. */
     FAILED_PREPARATION;
 
     /** Returns true if it can affect coordinators alone. */
@@ -62,6 +62,17 @@ final class FaultSchedule {
       return compareTo(TRUNCATE_LOG) <= 0;
     }
   }
+
+  /** The messages with which a standby or the target of a move is prepared, and takes over. */
+  static final List<Class<? extends ControlMessage>> MOVE_STEPS =
+      List.of(
+          ControlMessage.WarmUpRequest.class,
+          ControlMessage.PlanResponse.class,
+          ControlMessage.RequestKeepalives.class,
+          ControlMessage.Directive.class,
+          ControlMessage.Suspend.class,
+          ControlMessage.Deploy.class,
+          ControlMessage.Stop.class);
 
   private final EventQueue queue;
   private final Random random;
@@ -275,13 +286,7 @@ final class FaultSchedule {
         var _ = cluster.callLeader(leader -> leader.stopJob("job"));
       }
       case FALSE_SUSPICION -> causeSuspicion(400 + durationMillis % 3000);
-      case FAILED_PREPARATION ->
-          failReceiverOf(
-              drawElement(
-                  List.of(
-                      ControlMessage.WarmUpRequest.class,
-                      ControlMessage.RequestKeepalives.class,
-                      ControlMessage.Deploy.class)));
+      case FAILED_PREPARATION -> failReceiverOf(drawElement(MOVE_STEPS));
     }
   }
 
@@ -311,7 +316,7 @@ final class FaultSchedule {
     }
   }
 
-  /** Injects a fault into the next worker that receives a message of {@code type}. */
+  /** Injects a fault into the next node that receives a message of {@code type}. */
   private void failReceiverOf(Class<? extends ControlMessage> type) {
     var injected = new AtomicBoolean();
     Kind kind =
@@ -327,6 +332,7 @@ final class FaultSchedule {
                           && message[0] == Network.COORDINATOR_PROTOCOL
                           && type.isInstance(ControlMessage.decodeMessage(message))) {
                         injected.set(true);
+                        history.add("AFTER(" + type.getSimpleName() + ")");
                         queue.scheduleAfterMillis(delayMillis, () -> injectFault(kind, id));
                       }
                     }));

@@ -6,11 +6,13 @@ import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RuntimeParameters;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs jobs with regions under random faults and operations. */
@@ -53,6 +55,20 @@ final class RegionSimulationTest {
   @SeededTest(seedCount = 30)
   void keepsPromisesUnderFalseSuspicionsAndFailedPreparations(long seed) {
     new Simulation(seed, directory, RegionJob::createWithCounters).runWithMoves();
+  }
+
+  @Test
+  void drawsAFaultAtEachStepOfAMoveAndAFailoverFromALiveWorker() {
+    var missingSteps = new ArrayList<>(FaultSchedule.MOVE_STEPS);
+    boolean replacedLiveWorker = false;
+    for (long seed = 0; seed < 300 && !(missingSteps.isEmpty() && replacedLiveWorker); seed++) {
+      var simulation = new Simulation(seed, directory, RegionJob::createWithCounters);
+      simulation.runWithMoves();
+      missingSteps.removeIf(step -> simulation.describeFaults().contains(step.getSimpleName()));
+      replacedLiveWorker |= simulation.hasReplacedLiveWorker();
+    }
+    assertThat(missingSteps).isEmpty();
+    assertThat(replacedLiveWorker).isTrue();
   }
 
   @SeededTest(seedCount = 30)

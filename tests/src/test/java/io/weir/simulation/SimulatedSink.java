@@ -16,7 +16,9 @@ import io.weir.runtime.plan.Planner;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,19 @@ final class SimulatedSink implements Sink<String> {
 
     /** The key is {@code NAME@JOB_SEQUENCE}, since a claim reads only the history of its name. */
     final Map<String, SinkProgress> progressByJob = new HashMap<>();
+
+    List<byte[]> lastPublication = List.of();
+
+    /** Chunks that the next publications may repeat once, in this order. */
+    final ArrayDeque<byte[]> repeatableChunks = new ArrayDeque<>();
+
+    boolean consumeRepetition(byte[] chunk) {
+      boolean repeated = Arrays.equals(chunk, repeatableChunks.poll());
+      if (!repeated) {
+        repeatableChunks.clear();
+      }
+      return repeated;
+    }
 
     void recordProgress(ConnectorContext context, long sequence, String metadata) {
       var progress = new SinkProgress(context.jobSequence(), context.attempt(), sequence, metadata);
@@ -237,7 +252,9 @@ final class SimulatedSink implements Sink<String> {
             }
             // Like Kafka's sink, it publishes the prepared chunks in place of the first ones.
             Stream.concat(prepared.stream(), chunks.stream().skip(prepared.size()))
+                .filter(chunk -> !shard.consumeRepetition(chunk))
                 .forEach(SimulatedSink.this::checkChunk);
+            shard.lastPublication = chunks;
             prepared = List.of();
             shard.recordProgress(context, lastSequence, metadata);
             available &= !failsAfterPublication;
@@ -267,6 +284,11 @@ final class SimulatedSink implements Sink<String> {
   /** Returns the progress under the job name of {@code context}, or null. */
   SinkProgress findProgress(ConnectorContext context, int shardIndex) {
     return shards.get(shardIndex).progressByName.get(context.jobName());
+  }
+
+  /** A reset may repeat a publication whose confirmation no checkpoint has. */
+  void permitRepetitionOfLastPublication() {
+    shards.forEach(shard -> shard.repeatableChunks.addAll(shard.lastPublication));
   }
 
   /** Returns an action that restores the present progress. */

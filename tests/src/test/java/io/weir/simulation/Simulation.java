@@ -223,6 +223,19 @@ final class Simulation {
         });
   }
 
+  String describeFaults() {
+    return faults.toString();
+  }
+
+  /** Returns true if a declared region has left a silent worker whose process has never ended. */
+  boolean hasReplacedLiveWorker() {
+    return !describeFaults().contains("KILL")
+        && cluster.listRecords().stream()
+            .filter(record -> record.deployment().job().region().isDeclared())
+            .flatMap(record -> record.errors().stream())
+            .anyMatch(failure -> failure.error().message().endsWith(" is silent"));
+  }
+
   int getCollectedCompactionCount() {
     return cluster.store.collectedCompactionCount;
   }

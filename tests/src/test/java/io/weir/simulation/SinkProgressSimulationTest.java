@@ -149,6 +149,7 @@ final class SinkProgressSimulationTest {
     job.sink.available = true;
 
     assertStopped(RESET_COMMAND);
+    job.sink.permitRepetitionOfLastPublication();
     repairSink(Repair.Action.RESET_SINK);
     assertExactOutput();
   }

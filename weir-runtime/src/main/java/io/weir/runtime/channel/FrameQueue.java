@@ -70,9 +70,9 @@ final class FrameQueue implements Iterable<QueuedFrame> {
 
   /** Removes the first frame and returns its bytes. */
   byte[] takeFirst() {
+    byte[] bytes = frames.getFirst().getBytes();
     QueuedFrame frame = frames.removeFirst();
     byteCount -= frame.length;
-    byte[] bytes = frame.getBytes();
     frame.releaseFrame();
     return bytes;
   }

@@ -137,7 +137,7 @@ final class WaitingRecords {
     kept = clearWriter(kept);
     boolean hasMore = !unexamined.isEmpty() || !tailExamined;
     if (!unexamined.isEmpty()) {
-      releaseFromChunk(unexamined.removeFirst(), logTime);
+      releaseFromFirstChunk(logTime);
     } else if (!tailExamined) {
       tailExamined = true;
       releaseFromTail(logTime);
@@ -161,8 +161,10 @@ final class WaitingRecords {
     return true;
   }
 
-  private void releaseFromChunk(Chunk chunk, long logTime) {
-    byte[] records = chunk.blob().readBytes();
+  /** A chunk whose read fails stays listed, so that {@link #releaseBlobs} finds it. */
+  private void releaseFromFirstChunk(long logTime) {
+    byte[] records = unexamined.getFirst().blob().readBytes();
+    Chunk chunk = unexamined.removeFirst();
     splitRecords(records, records.length, logTime);
     if (released.getPosition() == 0) {
       examined.add(chunk);
@@ -293,11 +295,10 @@ final class WaitingRecords {
   private void appendRecords(byte[] records) {
     byte[] merged = records;
     if (canMerge(records)) {
-      Chunk previous = examined.removeLast();
       var writer = new ByteWriter();
-      writer.writeBytes(previous.blob().readBytes());
+      writer.writeBytes(examined.getLast().blob().readBytes());
       writer.writeBytes(records);
-      dropChunk(previous);
+      dropChunk(examined.removeLast());
       merged = writer.toByteArray();
     }
     addChunk(context.storage().createBlob(merged), merged);

@@ -146,6 +146,8 @@ final class MergeBuffer {
 
   /** Returns false if the record was the last of its run. */
   private static boolean moveFirstRecord(PriorityQueue<SortedRun> queue, ByteWriter output) {
+    // A run whose read fails stays in the queue, so that releaseBlobs finds it.
+    var _ = queue.element().loadRecords();
     SortedRun run = queue.remove();
     return run.moveRecord(output) && queue.add(run);
   }

@@ -109,7 +109,7 @@ final class SortedRun implements Comparable<SortedRun> {
     return comparison != 0 ? comparison : Long.compare(sequence, other.sequence);
   }
 
-  private byte[] loadRecords() {
+  byte[] loadRecords() {
     if (records == null) {
       records = requireNonNull(spill).blob().readBytes();
     }

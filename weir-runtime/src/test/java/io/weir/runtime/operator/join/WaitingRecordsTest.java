@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
@@ -27,6 +28,7 @@ final class WaitingRecordsTest {
   private static final int CHUNK_BYTES = 4096;
 
   private int referenceCount;
+  private int remainingReadCount = Integer.MAX_VALUE;
   private final OperatorContext context = createContext(CHUNK_BYTES);
   private final CurrentRecord record = new CurrentRecord(0);
   private final List<List<Long>> releasedOffsets = List.of(new ArrayList<>(), new ArrayList<>());
@@ -73,6 +75,22 @@ final class WaitingRecordsTest {
       releaseRecords(waiting, time);
     }
 
+    waiting.releaseBlobs();
+
+    assertThat(referenceCount).isZero();
+  }
+
+  /** A pass reads a chunk to release its records, or to merge it with the next one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void releasesEachBlobAfterAFailedRead(int successfulReadCount) {
+    var waiting = new WaitingRecords(context, false);
+    for (int offset = 0; offset < 1000; offset++) {
+      appendRecord(waiting, 0, offset, offset % 10 == 0 ? 2 : 0);
+    }
+    remainingReadCount = successfulReadCount;
+
+    assertThatThrownBy(() -> releaseRecords(waiting, 1)).hasMessage("injected");
     waiting.releaseBlobs();
 
     assertThat(referenceCount).isZero();
@@ -128,7 +146,13 @@ final class WaitingRecordsTest {
             "getLength",
             bytes.length,
             "readBytes",
-            bytes,
+            (InvocationHandler)
+                (_, _, _) -> {
+                  if (remainingReadCount-- == 0) {
+                    throw new IllegalStateException("injected");
+                  }
+                  return bytes;
+                },
             "releaseBlob",
             (InvocationHandler) (_, _, _) -> referenceCount--));
   }

@@ -2,12 +2,14 @@ package io.weir.runtime.operator.order;
 
 import static io.weir.runtime.operator.order.TestRecords.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
@@ -16,11 +18,15 @@ import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.Blob;
+import io.weir.state.checkpoint.JobStorage;
+import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.RepeatedTest;
@@ -96,6 +102,61 @@ final class StampOrderTest {
     assertThat(output).isEmpty();
     finishRound();
     assertThat(output).containsExactly(0, 1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spillsForAChannelThatIsAheadOnlyIfItAwaitsLogTime(boolean awaitsLogTime) {
+    operator =
+        OrderedOperator.orderByStamp(
+            context,
+            new RecordingOperator(output, false),
+            () -> frontier,
+            null,
+            false,
+            new OrderedOperator.Rules(TimeResets.NONE, true, awaitsLogTime, records -> records));
+    frontier = new Stamp(1, 0);
+    var channelFrontier = new Frontier();
+    channelFrontier.setStamp(new Stamp(1, 1));
+    IntStream.range(0, 500).forEach(index -> processRecord(499 - index, new Stamp(1, 500 - index)));
+
+    assertThat(operator.acceptsChannel(channelFrontier)).isEqualTo(awaitsLogTime);
+    channelFrontier.setStamp(frontier);
+    assertThat(operator.acceptsChannel(channelFrontier)).isTrue();
+    finishRound();
+    assertThat(output).isEqualTo(IntStream.range(0, 500).boxed().toList());
+  }
+
+  @Test
+  void releasesEachBlobAfterAFailedRead() {
+    var referenceCount = new AtomicInteger();
+    InvocationHandler createBlob =
+        (_, _, _) -> {
+          referenceCount.incrementAndGet();
+          return TestTasks.createStub(
+              Blob.class,
+              Map.of(
+                  "readBytes",
+                  (InvocationHandler)
+                      (_, _, _) -> {
+                        throw new IllegalStateException("injected");
+                      },
+                  "releaseBlob",
+                  (InvocationHandler) (_, _, _) -> referenceCount.decrementAndGet()));
+        };
+    context =
+        TestTasks.createContext(
+            new RestoredState(List.of(), false),
+            TestTasks.createStub(JobStorage.class, Map.of("createBlob", createBlob)),
+            TestTasks.createStub(Scheduler.class, Map.of()),
+            2 * CHUNK_BYTES);
+    operator = createOperator(false);
+    IntStream.range(0, 100).forEach(index -> processRecord(index, new Stamp(1, index)));
+
+    assertThatThrownBy(this::finishRound).hasMessage("injected");
+    operator.close();
+
+    assertThat(referenceCount).hasValue(0);
   }
 
   @Test

@@ -1,0 +1,8 @@
+# A failed read left a spill file
+
+- **Found by** a temporary check of the workers' disks after simulated jobs: 2 of 500 seeds with a checkpoint log, and 1 of 300 with random graphs.
+- **Symptom.** A spill file stayed until the worker restarted. No output was wrong.
+- **Cause.** A join's waiting records, a merge buffer and a frame queue removed an entry before they read its blob. If the read failed, the task's cleanup no longer found that blob.
+- **Fix.** They read first.
+- **Test.** `releasesEachBlobAfterAFailedRead` in `WaitingRecordsTest` and `StampOrderTest`, and `FrameQueueTest`.
+- **What remains.** A task whose restore fails has no cleanup, so what it has spilled until then stays likewise. That needs an owner for the blobs of a task under construction.

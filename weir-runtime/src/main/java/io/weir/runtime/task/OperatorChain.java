@@ -17,7 +17,6 @@ import io.weir.runtime.operator.OutputCapture;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.RestoredStamps;
 import io.weir.runtime.operator.Stages;
-import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.operator.async.AsyncOperator;
 import io.weir.runtime.operator.join.IntervalJoinOperator;
 import io.weir.runtime.operator.join.TemporalJoinOperator;
@@ -26,8 +25,6 @@ import io.weir.runtime.operator.keyed.ProcessOperator;
 import io.weir.runtime.operator.keyed.VersionPositions;
 import io.weir.runtime.operator.order.ClockStamper;
 import io.weir.runtime.operator.order.InputStamper;
-import io.weir.runtime.operator.order.LogTimeSorter;
-import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.operator.order.ResultSequencer;
 import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
@@ -42,7 +39,6 @@ import io.weir.runtime.plan.IncompleteWindows;
 import io.weir.runtime.plan.JoinBypasses;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.SourceRules;
-import io.weir.runtime.plan.StreamProperties;
 import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.plan.WaitingBuffers;
 import io.weir.runtime.record.CurrentRecord;
@@ -94,7 +90,7 @@ final class OperatorChain {
   private final Emitter.Targets headTargets;
   private final @Nullable Stamper stamper;
   private final ResultSequencer sequencer;
-  private final boolean sorted;
+  private final InputOrdering ordering;
   private @Nullable VersionPositions versionPositions;
   private @Nullable WallClockObserver wallClock;
 
@@ -106,7 +102,7 @@ final class OperatorChain {
     this.gate = gate;
     this.vertex = setup.graph().getVertices().get(setup.vertexIndex());
     this.store = setup.store();
-    sorted = VersionOrder.needsLogTimeOrder(setup.graph(), setup.vertexIndex());
+    ordering = new InputOrdering(setup, gate);
     List<WaitingBuffers.Buffer> buffers = WaitingBuffers.listBuffers(setup.graph());
     leadLimit = new LeadLimit(vertex.head().name(), buffers);
     waitLimit =
@@ -190,7 +186,8 @@ final class OperatorChain {
       return null;
     }
     // The consumers of a sorted function need its stamps only to break ties of the log time.
-    if (!setup.graph().receivesStamps(head) || (sorted && PhysicalGraph.isStatefulProcess(head))) {
+    if (!setup.graph().receivesStamps(head)
+        || (ordering.sortsByLogTime && PhysicalGraph.isStatefulProcess(head))) {
       return new ClockStamper(setup.context(), PhysicalGraph.isStatefulProcess(head));
     }
     return PhysicalGraph.isStatefulProcess(head)
@@ -200,51 +197,11 @@ final class OperatorChain {
   }
 
   private Operator createHeadOperator() {
-    Node head = vertex.head();
-    OperatorContext context = setup.context();
-    Operator operator = createOperator(head, headTargets);
+    Operator operator = createOperator(vertex.head(), headTargets);
     if (stamper != null) {
       stamper.restoreSnapshot();
     }
-    boolean needsOffsetOrder = setup.graph().needsOffsetOrder(head);
-    TimeResets resets = TimeResets.findUpstream(context, head);
-    if (sorted) {
-      boolean receivesUpdates =
-          setup.graph().getInputProperties(head, 0).updates()
-              == StreamProperties.Updates.NEED_STAMPS;
-      operator =
-          new LogTimeSorter(
-              context,
-              operator,
-              resets,
-              new LogTimeSorter.Options(
-                  receivesUpdates,
-                  !setup.graph().getInputProperties(head, 0).needsReordering(),
-                  PhysicalGraph.hasTimers(head),
-                  sink != null && !needsOffsetOrder,
-                  sink != null && VersionOrder.findIntervalJoinBefore(head).isPresent(),
-                  VersionOrder.canCompareAllPaths(setup.graph(), head)));
-    }
-    var rules =
-        new OrderedOperator.Rules(
-            resets,
-            !head.inputs().isEmpty()
-                && setup.graph().getInputProperties(head, 0).statefulDepth() > 0,
-            waitLimit != null,
-            RestoredStamps.selectBufferRule(context.deployment(), setup.graph(), head));
-    if (setup.graph().needsStampOrder(head)) {
-      return OrderedOperator.orderByStamp(
-          context,
-          operator,
-          gate::getFrontierStamp,
-          setup.graph().awaitsOffsets(head) ? gate::getFrontierOffset : null,
-          sink != null && !needsOffsetOrder,
-          rules);
-    }
-    if (needsOffsetOrder) {
-      return new OrderedOperator(context, operator, gate::getFrontierOffset, rules);
-    }
-    return OrderedOperator.releaseRestoredRecords(context, operator, sink != null, rules);
+    return ordering.wrapOperator(operator, waitLimit != null);
   }
 
   @SuppressWarnings("unchecked")
@@ -265,7 +222,7 @@ final class OperatorChain {
               createKeyedSetup(node, targets),
               (Operation.ProcessKeys<Object, Object, Object>) process,
               versionPositions,
-              sorted,
+              ordering.sortsByLogTime,
               this::computeInputFrontier);
       case Operation.MapAsync<?, ?> map ->
           new AsyncOperator(

@@ -19,6 +19,7 @@ public record MemoryPlan(long totalBytes) {
 
   private static final long LEAN_LIMIT_BYTES = 256 * MIB;
   private static final long COMPILER_SHARE_BYTES = 384 * MIB;
+  private static final long DEFAULT_CODE_CACHE_BYTES = 240 * MIB;
   private static final long FULL_INLINING_BYTES = 2048 * MIB;
 
   /**
@@ -77,6 +78,7 @@ public record MemoryPlan(long totalBytes) {
   public List<String> getWorkerOptions(int threadCount) {
     var options = new ArrayList<>(COMMON_OPTIONS);
     options.add("-Xmx" + getHeapBytes());
+    options.add("-XX:SweeperThreshold=" + getSweeperPercent());
     if (isLean()) {
       options.addAll(
           List.of(
@@ -86,8 +88,6 @@ public record MemoryPlan(long totalBytes) {
               "-XX:TieredStopAtLevel=1",
               "-XX:ActiveProcessorCount=1",
               "-XX:ReservedCodeCacheSize=24m",
-              // By default, the first 15% of the code cache cause a full collection.
-              "-XX:SweeperThreshold=60",
               // Compiles less of the code that runs only at startup.
               "-XX:CompileThresholdScaling=4",
               // Relocating the class archive would make each process copy its pages.
@@ -144,6 +144,14 @@ public record MemoryPlan(long totalBytes) {
    */
   public long getStateBytes() {
     return (totalBytes - getHeapBytes() - Math.min(224 * MIB, totalBytes / 2)) * 4 / 5;
+  }
+
+  /**
+   * Each growth of the compiled code by this share of its cache causes a full collection. At the
+   * JVM's 15%, a standby reaches that as it takes over. See journal/real-zones.md.
+   */
+  private long getSweeperPercent() {
+    return isLean() ? 60 : Math.clamp(100 * (totalBytes / 16) / DEFAULT_CODE_CACHE_BYTES, 15, 60);
   }
 
   private long getHeapBytes() {

@@ -3,6 +3,7 @@ package io.weir.cli.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class MemoryPlanTest {
@@ -19,5 +20,13 @@ final class MemoryPlanTest {
         .map(option -> Long.parseLong(option.substring("-Xmx".length())))
         .singleElement()
         .matches(heapBytes -> MEASURED_FIXED_BYTES + 4 * plan.getBufferBytes() <= heapBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"128m, 60", "512m, 15", "1500m, 39", "2g, 53", "20g, 60"})
+  void collectsCompiledCodeMoreRarelyWithMoreMemory(String size, int expectedPercent) {
+    assertThat(MemoryPlan.parseSize(size).getWorkerOptions(1))
+        .filteredOn(option -> option.startsWith("-XX:SweeperThreshold="))
+        .containsExactly("-XX:SweeperThreshold=" + expectedPercent);
   }
 }

@@ -44,7 +44,15 @@ final class CompilerOptions {
    */
   private static final List<String> BATCH_METHODS =
       List.of(
+          "acceptFrame",
           "advanceCheckpoint",
+          "dispatchExchanges",
+          "loadRows",
+          "parseFrames",
+          "pollNetwork",
+          "storeRows",
+          "transmitRequests",
+          "updateConnection",
           "checkRecord",
           "copyEntries",
           "finishBatch",
@@ -101,15 +109,21 @@ final class CompilerOptions {
           "state.memory.NativeMemory::freeBytes",
           "state.memory.UndoLog::recordEntry");
 
+  /** Their methods run once for each request, and their callers would each compile them again. */
+  private static final List<String> REQUEST_CLASSES =
+      List.of("org.apache.kafka.clients.NetworkClient", "org.apache.kafka.common.network.Selector");
+
   private CompilerOptions() {}
 
   static List<String> listOptions() {
     var options = new ArrayList<>(GLOBAL_OPTIONS);
     BURST_CLASS_PREFIXES.forEach(prefix -> options.add(formatScaling(prefix)));
     // A class prefix costs a string comparison for each call that the compilers visit.
-    Stream.concat(
+    Stream.of(
             BATCH_METHODS.stream().map(name -> "*::" + name),
+            REQUEST_CLASSES.stream().map(name -> name + "::*"),
             LARGE_METHODS.stream().map(name -> "io.weir." + name))
+        .flatMap(patterns -> patterns)
         .forEach(pattern -> options.add("-XX:CompileCommand=dontinline," + pattern));
     return options;
   }

@@ -35,6 +35,8 @@ final class CompilerOptionsTest {
       if (entry.endsWith(".jar")) {
         try (FileSystem jar = FileSystems.newFileSystem(Path.of(entry))) {
           scanDirectory(jar.getPath("io/weir"));
+          scanDirectory(jar.getPath("org/apache/kafka/clients/NetworkClient.class"));
+          scanDirectory(jar.getPath("org/apache/kafka/common/network"));
         }
       } else if (!entry.endsWith("test-classes")) {
         scanDirectory(Path.of(entry, "io/weir"));

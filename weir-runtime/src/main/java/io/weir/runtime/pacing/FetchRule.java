@@ -2,9 +2,11 @@ package io.weir.runtime.pacing;
 
 import io.weir.api.Windows;
 import io.weir.api.graph.Operation;
+import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.plan.VersionOrder;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,6 +19,9 @@ public final class FetchRule {
   private static final long MAX_DIRECT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long MIN_WINDOWED_MILLIS = 20;
   private static final long MAX_WINDOWED_MILLIS = 100;
+
+  /** Sinks store no record for another partition's time, so any lead would do. */
+  private static final Duration SINK_LEAD = Duration.ofDays(1);
 
   private FetchRule() {}
 
@@ -35,23 +40,31 @@ public final class FetchRule {
   }
 
   /**
-   * Returns the log time by which one partition may lead in the replay of a source task whose edges
-   * end at {@code consumers}. An aggregation of aligned windows combines the records of such a run,
-   * and opens no further pane for half of one. Other operators could have to store the records.
+   * Returns the log time by which one partition may lead in the replay of the source at {@code
+   * vertexIndex}. An aggregation of aligned windows combines the records of such a run, and opens
+   * no further pane for half of one. Other operators and sorters could have to store the records.
    */
-  public static Duration computePartitionLead(List<Operation> consumers) {
-    return consumers.stream()
-        .filter(consumer -> !(consumer instanceof Operation.Write))
-        .map(consumer -> getCombinedPaneLength(consumer).dividedBy(2))
+  public static Duration computePartitionLead(PhysicalGraph graph, int vertexIndex) {
+    Set<String> sortedNames = VersionOrder.findSortedOperators(graph);
+    return graph.getEdges().stream()
+        .filter(edge -> edge.sourceVertex() == vertexIndex)
+        .map(PhysicalGraph.Edge::consumer)
+        .map(node -> sortedNames.contains(node.name()) ? Duration.ZERO : getLead(node.operation()))
         .min(Comparator.naturalOrder())
         .orElse(Duration.ZERO);
   }
 
-  private static Duration getCombinedPaneLength(Operation consumer) {
-    if (!(consumer instanceof Operation.AggregateWindows<?, ?, ?> aggregate)) {
-      return Duration.ZERO;
-    }
-    return switch (aggregate.windows()) {
+  private static Duration getLead(Operation consumer) {
+    return switch (consumer) {
+      case Operation.Write<?> _ -> SINK_LEAD;
+      case Operation.AggregateWindows<?, ?, ?> aggregate ->
+          getPaneLength(aggregate.windows()).dividedBy(2);
+      default -> Duration.ZERO;
+    };
+  }
+
+  private static Duration getPaneLength(Windows windows) {
+    return switch (windows) {
       case Windows.Fixed fixed -> Duration.ofMillis(fixed.paneMillis());
       case Windows.Calendar calendar -> calendar.unit().getDuration();
       case Windows.Session _ -> Duration.ZERO;

@@ -79,10 +79,9 @@ final class TaskPacer {
     hasDirectOutput =
         chain.source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
     replayPartitionLead =
-        FetchRule.computePartitionLead(
-            chain.outputEdges.keySet().stream()
-                .map(index -> setup.graph().getEdges().get(index).consumer().operation())
-                .toList());
+        chain.source == null
+            ? Duration.ZERO
+            : FetchRule.computePartitionLead(setup.graph(), setup.vertexIndex());
   }
 
   long getSnapshotId() {

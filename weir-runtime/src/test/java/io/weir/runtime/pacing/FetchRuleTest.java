@@ -38,7 +38,7 @@ final class FetchRuleTest {
     assertThat(computeLead(hours)).hasMinutes(30);
     assertThat(computeLead(hours, minutes)).hasMinutes(1);
     assertThat(computeLead(hours, Windows.session(Duration.ofHours(1)))).isZero();
-    assertThat(computeLead()).isZero();
+    assertThat(computeLead()).isPositive();
   }
 
   /** The source also has an edge to a sink. */
@@ -64,9 +64,6 @@ final class FetchRuleTest {
         };
     Scheduler scheduler = TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", 0L));
     return FetchRule.computePartitionLead(
-        TestTasks.createSetup(job, 0, null, scheduler, 1 << 20).graph().getEdges().stream()
-            .filter(edge -> edge.sourceVertex() == 0)
-            .map(edge -> edge.consumer().operation())
-            .toList());
+        TestTasks.createSetup(job, 0, null, scheduler, 1 << 20).graph(), 0);
   }
 }

@@ -46,9 +46,7 @@ final class FetchOrder {
 
   /** Returns the part of the queue's {@code maxBytes} below which a fetch starts. Thread-safe. */
   long limitBytes(long maxBytes) {
-    return share instanceof FetchShare fair
-        ? Math.min(maxBytes, 2L * fair.getShareBytes())
-        : maxBytes;
+    return Math.min(maxBytes, 2L * getShareBytes());
   }
 
   /**
@@ -134,7 +132,14 @@ final class FetchOrder {
     if (mustWait(cursor) || !hasCapacity) {
       return SAMPLE_BYTES;
     }
-    return share instanceof FetchShare fair ? Math.min(maxBytes, fair.getShareBytes()) : maxBytes;
+    return Math.min(maxBytes, getShareBytes());
+  }
+
+  /** While partitions may lead, no recent record queues behind a large fetch. */
+  private int getShareBytes() {
+    return share instanceof FetchShare fair && !run.permitsLead()
+        ? fair.getShareBytes()
+        : Integer.MAX_VALUE;
   }
 
   private static boolean isFetchable(PartitionCursor cursor, long nowNanos) {

@@ -22,6 +22,11 @@ final class PartitionRun {
     maxLeadMillis = leadMillis;
   }
 
+  /** Thread-safe. */
+  boolean permitsLead() {
+    return maxLeadMillis > 0;
+  }
+
   /** Continues the run, or starts one in the oldest of the {@code fetchable} backlogs. */
   void updateRun(List<PartitionCursor> fetchable, long nowNanos) {
     long leadMillis = maxLeadMillis;

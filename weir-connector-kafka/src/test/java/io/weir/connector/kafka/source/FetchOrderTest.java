@@ -112,6 +112,18 @@ final class FetchOrderTest {
   }
 
   @Test
+  void fetchesWithoutAShareOnlyWhilePartitionsMayLead() {
+    order.requestFairReads();
+    order.setPartitionLead(Duration.ofDays(1));
+    assertThat(order.selectCursors(List.of(behind, ahead), true, 0)).hasSize(2);
+    assertThat(order.getPartitionBytes(ahead, 1 << 22)).isEqualTo(1 << 22);
+    assertThat(order.limitBytes(3 << 20)).isEqualTo(3 << 20);
+
+    order.setPartitionLead(Duration.ZERO);
+    assertThat(order.getPartitionBytes(ahead, 1 << 22)).isLessThanOrEqualTo(1 << 16);
+  }
+
+  @Test
   void keepsASmallShareForTheStartOfABurst() {
     order.requestFairReads();
     behind.unfetchedCount = 0;

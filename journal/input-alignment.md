@@ -53,7 +53,15 @@ The query `days` of `benchmarks/workloads/nexmark/compare` ran on 4 cores of a m
 | 48 million | 6 warm | 5.18 (3.05-7.58) | 3.34 (2.48-4.40) |
 | | 3 cold | 6.11 (5.47-8.51) | 8.50 (7.64-10.41) |
 
-The cold runs gained nothing, and the larger ones were slower in two of three pairs. That has not been examined on a quiet machine.
+The cold runs gained nothing, and the larger ones were slower in two of three pairs. Six more cold pairs of 48 million events, without verification, did not repeat that difference of 39%. Both builds were 1d1263c1, one with the former rule.
+
+| rule | seconds, with the submission | CPU seconds |
+| --- | --- | --- |
+| fixed first lead | 18.9, 15.2, 12.7, 9.1, 9.7, 18.0 | 31.3, 31.0, 28.3, 28.8, 30.7, 32.9 |
+| no limit before a rate | 19.2, 17.1, 10.0, 9.2, 10.4, 19.6 | 33.3, 30.7, 30.5, 29.8, 33.9, 33.3 |
+
+Other load doubles the duration of either build, which covers the first result. The chosen rule took 4% more time in the median pair, and 5% more CPU time. A profile of the last pair attributes that to no term: none differs by more than 0.6 s.
+
 In a backlog of recent records, the interval doubles from 100 to 700 ms, and the next two intervals then exceed a lead of four. In the simulator, equally fast tasks lose about 0.7 s once. A lead of six intervals would avoid that, and let each faster source store half as much again.
 
 ## Measurements

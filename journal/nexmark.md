@@ -135,3 +135,23 @@ A source now packs them if it has as many tasks as the sink has shards. CPU seco
 | LZ4 | 10.6, 8.2, 9.8 | 7.8, 8.6, 6.3 |
 
 The ranges overlap. LZ4 gains nothing, so the benchmark keeps the default. Sources in a declared region still send at once, since records that wait for the marker can lack credit then, and miss that checkpoint.
+
+## Against 0.1.0 after the packing
+
+CPU ns per event in the warm runs of 6 million events from Kafka. Both builds ran at the same time on the same 4 busy cores, with a profiler, and output was not verified.
+The current build has [full fetches in a replay](partition-runs.md#smaller-changes) for q0 and q1; the other rows predate that.
+
+| query | 0.1.0 | current | largest differences in the profiles |
+| --- | --- | --- | --- |
+| q0 | 1,718, 1,601, 1,633, 1,516 | 1,716, 1,771, 1,690, 1,710 | zstd 340 against LZ4's 212, and 100 less in channels |
+| q1 | 1,591, 1,486, 1,513, 1,343 | 1,614, 1,570, 1,399, 1,375 | the same |
+| q2 | 594, 636, 623 | 651, 668, 708 | compilation 75 against 12 |
+| q3 | 885, 666, 711 | 1,136, 1,018, 769 | compilation 167 against 97; task loop and channels 107 against 38, since records are merged by stamp |
+| q4 | 1,378, 961, 920 | 1,391, 1,193, 1,418 | compilation 170 against 70; frame compression 33 |
+| q7 | 433, 559, 668 | 734, 649, 626 | compilation 60 against 21 |
+| q8 | 683, 641, 833 | 1,041, 826, 844 | compilation 92 against 46; zstd 21 |
+
+q1 is level, and q0 takes 6% more. The other queries remain slower. Their runs last 4 to 8 CPU seconds, so each half second of compilation shows; longer runs were not compared.
+
+No parameter of zstd closes the gap. On q0's output, in ns and bytes per record: level 1 takes 349 and 22.5, level -1 315 and 26.7, level -5 274 and 35.5, and LZ4 233 and 42.1. Match tables of 2,048 to 65,536 entries took 317 to 417 ns.
+The default stays, since it halves what the brokers store and replicate.

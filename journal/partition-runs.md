@@ -38,3 +38,15 @@ LZ4 did not change, and shows the machine's speed.
 
 A log of the flushes then showed 1.3 million readings for 151,000 entries in a whole run. The rest was sent at snapshots just after a change of partition, and in the ever shorter intervals at the end of the backlog.
 A snapshot may store 16 bytes for each record of its interval, and now also counts those before a flush.
+
+[The profile](replay-profile.md#with-partition-runs) has three alternating runs of all changes together. With the last one, 21 to 31% of the readings were shuffled.
+
+## Smaller changes
+
+| change | own gain |
+| --- | --- |
+| A source that feeds only sinks fetches a replay in full requests, instead of what it processes in 50 ms. | The alert region's fetches: both regions' term fell from 98 and 101 ns to 63, 78 and 70. In Nexmark's q0, from 114 and 164 ns to 69. |
+| The slow path of a version lookup is not inlined. | One compilation of it had taken 4.6 s, which was 186 ns per reading in one of two warm replays. In later warm replays, no method took over 0.6 s. |
+| Methods that run once for each request or frame are not inlined. | Their compilations had taken 0.2 to 0.6 s each. Not timed by itself. |
+| The compiler's patterns of batch methods name no class prefix. | Matching all patterns fell from 1.3 to 0.7 s of a cold replay. |
+| A Kafka record reserves its bytes once. | Batches without zstd in q0: 86 to 60 ns, on different runs of a busy machine. |

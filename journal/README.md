@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A Kafka topic as the durable write of a small region](checkpoint-log.md)
 - [Cheap commits](commit-path.md)
 - [Sharing Kafka's queue of transaction markers](marker-queue.md)
+- [Many small jobs beside a declared region](many-jobs.md)
 - [The durable write path](write-path.md)
 - [Recovery](recovery.md)
 - [Standbys and warm moves](standby.md)

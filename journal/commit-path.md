@@ -56,11 +56,11 @@ That misses the aim of a quarter. In a profile on a busy machine, the leader use
 | --- | --- | --- | --- |
 | before this page | not recorded, 4,309 | 14.6 | 1.56 |
 | cheap commits and a checkpoint log, for 60 s | 1,155, 3,078 | 15.0 | not recorded |
-| the same, and the undeclared regions share 400 commits per second (`experiments/commit-budget.patch`) | 1,240, 3,643 | 14.5 | 0.95 |
+| the same, and the undeclared regions share 400 commits per second | 1,240, 3,643 | 14.5 | 0.95 |
 
 In both new runs, alerts took 140 to 400 ms for some seconds and then 1 to 4 s for good, while the input was acknowledged within 25 ms at p99.
 The Kafka connections' threads used 3.1 cores and the workers' blocking threads 3.2, with or without the budget; the fetch threads used 0.7, and the broker's request threads 4.6.
 
 Three such jobs reproduce the delay with a broker on two busy cores. There the alerts took 914 ms at p50, of which their snapshot, write, commit and publication took 57. The other jobs' publications took 1.2 s at p99.
 
-The cause was [Kafka's queue of transaction markers](marker-queue.md).
+The cause was [Kafka's queue of transaction markers](marker-queue.md), and [the jobs' 400 shards](many-jobs.md).

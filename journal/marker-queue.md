@@ -9,7 +9,7 @@ So the queue does not batch when it grows: a broker completes about one transact
 
 | option | verdict |
 | --- | --- |
-| The leader divides 400 commits per second among the jobs (`experiments/commit-budget.patch`) | No gain: that still exceeded the queue's rate, which depends on the brokers. It also slows jobs with other sinks. |
+| The leader divides 400 commits per second among the jobs | No gain [by itself](many-jobs.md): that still exceeded the queue's rate, which depends on the brokers. It also slows jobs with other sinks. |
 | One transaction without markers for each shard | Not built. The queue would still hold 50 transactions, and a single job would lose the overlap that [halves its delay](kafka-sink.md#the-delay-of-a-small-transaction). |
 | A pause in proportion to the last marker delay | Not built. It needs the delay itself, and so repeated `DescribeProducers` requests, whose answers list the producers of all jobs. |
 | **Additive increase and multiplicative decrease of each shard's rate** | Chosen. It needs one bit per transaction, and no agreement between jobs or clusters. |
@@ -29,11 +29,11 @@ Two kinds of transactions never wait. A declared region comes first. And a trans
 | lower their rate | 2.5, 2.0, 2.0 | 1,027, 633, 1,131 |
 
 One standard run of `many-jobs` at 601ff79b had an alert p50 of 217 ms, where two earlier builds had 1,155 and 1,240. The largest delay of each 2 s was mostly 200 to 400 ms.
-But in the last 22 s it was 0.6 to 7 s, so the p99 was 5.8 s and **the target is still missed**. That peak was not traced.
+But in the last 22 s it was 0.6 to 7 s, so the p99 was 5.8 s and **the target was still missed**. That peak was not traced.
 
 The workers still used 13.3 of 16 cores. A job whose sink waits still checkpoints every 25 ms, and fetches three times as often: up to 2,000 writes per second to the store for the 50 jobs.
 An append to the checkpoint log that takes over 150 ms also sends the alerts' checkpoints to that store, as one smaller run logged.
-`experiments/publication-interval.patch` lengthens the interval to half of a slow sink's publication time. It passes its unit test, and has not been measured or run in the simulator.
+`experiments/publication-interval.patch` lengthens the interval to half of a slow sink's publication time. It was not kept: [the jobs had 400 shards](many-jobs.md), and not the 50 that this page assumes.
 
 ## Limits
 

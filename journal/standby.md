@@ -85,11 +85,33 @@ With TLS and SASL across zones the share will be larger; that was not measured.
 
 An update halted a small region for up to 3 s while `main` emptied its channels or published a window close. It is now released after 0.5 s, and halts again once `main` is ready.
 
+## The phases of an upgrade
+
+Two timelines of an upgrade on four cores, at 10,000 and 5,000 readings/s, timed its phases apart. They are in ms, and show only the proportions.
+
+| phase | first | second | what it waits for |
+| --- | --- | --- | --- |
+| the cut | 441 | 548 | four and three aligned checkpoints of `main`, one after another |
+| the fence and the next record | 315 | 507 | mostly the leader's read of the checkpoint log: 164 and 321 |
+| the start of the tasks | 177 | 157 | |
+| the claims of the alert shards | about 1,000 | about 780 | about 25 requests in sequence for each shard, on a broker with one or two cores |
+
+A cut needs two rounds: one to learn the offsets, and one at the highest. But the second marker reached a source together with its limits, so the snapshot preceded the reading, and a source of `main` fetched only every 100 ms.
+A source now fetches without an interval during a cut, and its snapshot waits up to 200 ms for the records below the limits. Two upgrades then took two rounds each. Their delays, of 2,785 and 1,544 ms, came from cores that also ran the simulator.
+
+| further option | why it was not built |
+| --- | --- |
+| An ordinary checkpoint of `main` just before the cut | At 2 million readings/s, the first round writes all of its changes since the last checkpoint while the alerts wait, for up to 0.5 s. This is the next step; it needs a request from the leader that does not halt. |
+| Taking the halted checkpoint as the base, without reading the log | A halt expires after 3 s, so only the search after the fence proves that no later checkpoint is durable. |
+| Claiming the shards before the fence | A claim fences the running attempt's producers. Only its first requests, for metadata and the committed progress, could precede it: 380 to 440 ms of the second timeline. That needs connections that outlive an attempt. |
+
+The claims are also the longest phase after a killed worker.
+
 ## Open
 
 - **A kill misses its target,** with 448 ms. The verdict came after 36 ms, the deployment after 198, the first commit after 259 and the claims after 399. The leader's step, which reads the checkpoint log, took 73 and 91 ms in the same run's later failovers, and 162 in this first one.
 - With the changes above, a kill, a starved worker and a killed leader have one run each, on 10 cores: 876, 1,124 and 538 ms. The input's own acknowledgment took up to 812, 368 and 520 ms there, so they need runs on a whole machine.
   The kill's verdict came after 23 ms, its deployment after 175 and its tasks after 236. The claims of 16 shards follow, with about 400 requests, of which 160 check markers and could be batched.
-- **An upgrade at 2 million readings/s misses its target,** with 1,538 ms. Its tasks ran 168 ms after the deployment and read nothing, so state is not the cause. The halt and the new JAR's cold code were not timed apart.
+- **An upgrade at 2 million readings/s misses its target,** with 1,538 ms. Its tasks ran 168 ms after the deployment and read nothing, so state is not the cause. That run preceded [the shorter cut](#the-phases-of-an-upgrade), and its phases were not timed apart.
 - A rescale with 2.2 GB of state read 129 and 165 MB on two workers after the switch, although its last round had taken 19 ms. A restarted load is the likely cause.
   Continuing each namespace whose runs and deltas are unchanged would save part of that, and was not built: a pane that is logged whole must be read again anyway.

@@ -15,7 +15,6 @@ import io.weir.connector.kafka.TestSinks;
 import io.weir.connector.kafka.client.LogScanner;
 import io.weir.connector.kafka.client.TopicDefinition;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,7 +190,7 @@ final class PartialCommitTest {
           () -> {
             var _ = producer.send(new ProducerRecord<>(topic, 0, FOREIGN_VALUE, FOREIGN_VALUE));
             producer.flush();
-            return countRecordsAtOffsetZero() == 0;
+            return isOffsetZeroEmpty();
           });
     }
 
@@ -357,7 +356,8 @@ final class PartialCommitTest {
     return writers.getLast();
   }
 
-  private int countRecordsAtOffsetZero() {
+  /** The broker can end the connection while the compaction replaces the fetched segment. */
+  private boolean isOffsetZeroEmpty() {
     var records = new ArrayList<Object>();
     try (var client = kafka.createClient()) {
       new LogScanner(client, TopicDefinition.fetchDefinition(client, topic))
@@ -368,10 +368,10 @@ final class PartialCommitTest {
                 batch.forEach(records::add);
                 return false;
               });
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+    } catch (IOException _) {
+      return false;
     }
-    return records.size();
+    return records.isEmpty();
   }
 
   private void assertRecovery() throws IOException {

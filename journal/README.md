@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Speed and scale
 
 - [Baseline](baseline.md)
+- [Measurements of the first releases](early-measurements.md)
 - [Alert delay](alert-delay.md)
 - [Readings per CPU-second](efficiency.md)
 - [Where the replay's time goes](replay-profile.md)

@@ -72,7 +72,7 @@ The limit is what a plain Java loop takes for that term on an idle Xeon core. Th
 | the cold replay before it | | 2,406, 2,289 | 2,283, 2,352 |
 
 **The changed terms fell by about 45 ns, and the total did not fall.** Terms whose code did not change rose by as much. Between runs of one build on one machine they vary by 10%, so no gain below about 100 ns shows in a total of few runs.
-That probably also hid the previous round, but release 0.3.0 was not profiled this way.
+That probably also hid the gains of the changes before these, but release 0.3.0 was not profiled this way.
 
 ## Phases
 

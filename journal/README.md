@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the code of its time; [the manual](../README.md#documentation) describes the present.
-[bugs/](bugs) has the causes and fixes of single bugs.
+[bugs/](bugs) has the causes and fixes of single bugs, and [experiments/](../experiments/README.md) the code of rejected designs.
 
 ## Checkpoints and recovery
 

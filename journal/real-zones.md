@@ -28,11 +28,11 @@ On one machine, none of these had appeared: a stopped process never returns with
 For the first finding, the alternative was to let a writer reopen only after a fresh word from the leader. That needs no read, but committed output would then wait for a majority that it does not need.
 The read costs about four round trips for each opening; it was not timed.
 
-## What stands in the way
+## What stood in the way
 
 In the third run, the standby ran 4.0 s after the cut, and the largest delay was still 10.6 s, 5.0 above the input's.
 **The region has little capacity to catch up in a storm.** That has 600,000 alerts per second. Afterwards each of the four shards published 4 to 5 MB in 0.7 to 1.2 s, and a checkpoint of 12 to 20 MB took as long, so the delay fell by only about half a second per second.
-Even before the cut, the storm's alerts took up to 1.7 s. Not tried: more shards for the alerts, or a second worker for the region.
+Even before the cut, the storm's alerts took up to 1.7 s. The next section has the cause.
 
 The return of a zone delays the input itself by 3 to 10 s, probably while Kafka moves its leaders back. That was not examined.
 
@@ -43,3 +43,28 @@ Do four concurrent appends give the region the capacity to catch up? One machine
 
 **Method, fixed before the first run.** The small shape again. The builds with and without that change alternate, three times each, in runs of 125 s. The zone of the alert worker and the leader is cut off at second 70, for 30 s.
 Runs of 200 s without a fault follow, up to three.
+
+[Performance](../docs/benchmarks/performance.md#a-zone-fails) has the runs with the change. Those without it, on commit 386ec4ed, alternated with them on the same machines. The volume servers had 2 cores. Times are in s.
+
+| run | build | largest alert delay; the input's | first second with alerts within 1 s | MB/s of the checkpoints above 2 MB | full collections in the workers | steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | concurrent appends | 10.1; 4.3 | 102 | 25 | 3 | 1.8 |
+| 2 | neither change | 17.7; 2.6 | 104 | 18 | 3 | 2.6 |
+| 3 | concurrent appends | 6.1; 2.7 | 79 | 34 | 3 | 1.4 |
+| 4 | neither change | 8.6; 2.7 | 95 | 19 | 3 | 1.2 |
+| 5 | concurrent appends, and rarer collections | 7.1; 2.6 | 81 | 23 | 0 | 1.2 |
+| 6 | neither change | 14.3; 2.9 | 102 | 20 | 2 | 2.2 |
+| 7 | both changes, in commit 1f156698 | 5.7; 3.0 | 77 | 24 | 0 | 1.9 |
+
+Without the change, the region caught up only when the storm ended, at second 100, or just before. With it, that took 8 to 12 s, except in run 1.
+
+**A full collection caused a second failover in run 1.** The standby paused for 874 ms, 15 s after it had taken over, and was judged silent. Run 4 logged the cause of such pauses: `CodeCache GC Threshold`.
+The JVM collects the whole heap once the compiled code has grown by 15% of its cache, which is 36 MiB, and a standby that starts to run a storm crosses that. The earlier runs on these machines have such pauses too, of up to 1,191 ms.
+The threshold is now a sixteenth of the worker's memory, from 36 to 144 MiB. That postpones the collection and does not prevent it: a worker that loads many versions of a job still has one. Run 5 had the setting as a JVM option.
+
+**Rejected by reasoning:** sending a large record to the store at once, which `FallbackWrite` could do. A commit would then wait for the leader's listing, so an outage of the store that began in a storm would stop the alerts.
+Pipelining on one connection gains nothing, since a broker reads its next request only after it has answered the previous one.
+
+**What stands in the way of 2 s above the input.** Four appends carry 1.2 to 1.9 times the bytes of one, not 4 times. Each is synced, and the brokers are catching up too; which of these limits them was not measured.
+So the 3 s of alerts that wait for Kafka's failover still take 2 to 3 s more. In run 3, the sources also noticed the fenced brokers a second after the sinks did.
+The windows of the close at that time took up to 17 s: `main` recovers, and 11 to 16 s later restarts again to leave the alert worker.

@@ -7,7 +7,7 @@ no write is ever lost, there is no round trip between zones, and 32 cores carry 
 Three runs of Weir without a fault, one of the floor and one of Jet, each of 200 s. Two runs with faults: the zone of the alert worker and the leader is cut off 10 s into a storm for 30 s, and another zone loses its power 80 s later.
 `benchmarks/deployment/local --zones 3` rehearsed it at 20,000 readings/s, with exact output.
 
-[Performance](../docs/benchmarks/performance.md#a-zone-fails) has all runs. Every output of Weir was exact. The method changed in two ways: the floor and Jet ran twice, since a starved writer fell seconds behind in their first runs, and a third run with faults followed the fixes.
+[Performance](../docs/benchmarks/performance.md#the-reference-deployment) has the runs without a fault. Every output of Weir was exact. The method changed in two ways: the floor and Jet ran twice, since a starved writer fell seconds behind in their first runs, and a third run with faults followed the fixes.
 
 ## The machines
 
@@ -16,6 +16,19 @@ That lowered Weir's alert p99 from 1,382 to 460 ms, and 20 minutes later it was 
 So these runs find causes of seconds, and cannot decide a target of 250 ms. The clocks drifted apart by up to 50 ms in 20 minutes, and were set again before most runs.
 
 ## What the faults showed
+
+Build A is 96286098. B is 601ff79b with bacc4d81, whose alert region had 4 tasks per operator. C is 7f0dfaa2 with f690f8fe. The volume servers had 4 cores.
+The same deployment, for 220 s with `--load '--workload gridcheck.workload.measured.AlertBurstLoad'`: 30% of the readings alert from second 60 to 100.
+Between seconds 69 and 79, all packets to and from the zone of the alert worker and the leader are dropped, for 30 s. 70 or 80 s later, another zone loses its power and its unsynced writes, and restarts after 15 or 20 s.
+In the second run, that zone was cut off first. The verified output of each run was exact.
+
+Each pair is the largest alert delay and the input's largest acknowledgment delay, in s. The targets are 10 s, and 2 s above the input.
+
+| build | the storm before the cut | the zone is cut off | it returns | a zone loses its power | it returns | steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 4.5; 0.4 | **8.9; 3.4** | **7.5; 0.9** | 6.5; 5.5 | 7.2; 6.5 | 4.0 |
+| B | 4.4; 0.3 | **14.6; 4.1** | **14.1; 7.0** | 5.3; 3.6 | **8.5; 3.4** | 3.7 |
+| C | 1.7; 0.2 | **10.6; 5.6** | 3.4; 2.8 | 5.3; 3.4 | **12.8; 10.5** | 2.7 |
 
 | run | finding | change | next run |
 | --- | --- | --- | --- |

@@ -23,7 +23,7 @@ The floor's run had the same mistake, with two unused brokers.
 
 ## Where the cores go
 
-Run 2, in cores, of which the coordinators had 0.4:
+In run 2:
 
 | threads | cores | ns per reading |
 | --- | --- | --- |
@@ -33,7 +33,8 @@ Run 2, in cores, of which the coordinators had 0.4:
 | the optimizing compiler | 1.1 | 110 |
 | `main`'s I/O threads and its uploads | 1.3 | 130 |
 | all others, and threads that ended between two samples | 3.5 | 350 |
-| in all | 20.5 | 2,050 |
+| the coordinators | 0.4 | 40 |
+| in all | 20.9 | 2,090 |
 
 The floor, which keeps no state and reads the input once, took 15.5 cores.
 

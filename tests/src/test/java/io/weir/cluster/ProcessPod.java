@@ -120,7 +120,9 @@ final class ProcessPod {
   }
 
   private Process startProcess(List<String> arguments, Path outputFile) throws IOException {
-    var command = new ArrayList<>(List.of(program.toString()));
+    // A container has its own share of the CPU. With the kernel's autogroups, so has a session, as
+    // for the nodes of concurrent tests, which would otherwise starve the pods.
+    var command = new ArrayList<>(List.of("setsid", program.toString()));
     for (String argument : arguments) {
       command.add(
           mapPaths(

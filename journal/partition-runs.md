@@ -14,7 +14,7 @@ But each of the task's four partitions has only 125,000 meters. The reader chang
 | read one partition for a long run | Chosen. It needs no memory, and changes only the order between partitions, on which no result depends. |
 
 A run ends after 4 s, or half a pane ahead of the oldest backlog, so no further pane opens. It applies only to backlogs that are over a minute old, and only if aggregations of aligned windows and sinks are the source's only consumers:
-a join or a sorter would have to store the lead. A topic that is not partitioned by the window's key gains nothing.
+a keyed join or a sorter would have to store the lead. A broadcast join runs in the source's task, whose reader defers the records that are ahead of the versions. A topic that is not partitioned by the window's key gains nothing.
 The time of a task now advances in steps, so the limit that it sets for other tasks includes the lead that its partitions really have.
 
 ## Each change's gain

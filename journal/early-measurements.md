@@ -218,3 +218,60 @@ Queries and pages show the median of 5 runs, and changes a single run. A command
 | `GET /metrics` | 36 ms | 40 ms |
 | the UI's graph | 0.4 s | 0.3 s |
 | the UI's tasks of the widest vertex | 0.3 s | 0.3 s |
+
+## Scaling on real machines
+
+These are single runs of [the grid job](../benchmarks/GRID_JOB.md) with one region, driven and verified by [gridcheck](../benchmarks/gridcheck/README.md). This version has not repeated them.
+
+| part | setup |
+| --- | --- |
+| machines | Virtual AMD EPYC cores, whose speed differs by up to a factor of 2 between machines. Their hosts withhold CPU time (steal), at times half of a machine's. |
+| network | Tunnels with a 3 ms round trip, which run on each machine's own cores. Among 16 machines of 2 cores, plain sockets need 0.6 to 1.0 cores for 45 MB/s each way, and reach 160 to 300 MB/s. |
+| Kafka | 8 brokers of 2 or 3 cores, one replica, no fsync. |
+| store | SeaweedFS with one filer, 6 or 28 volume servers and an S3 gateway on each worker machine; one replica. |
+
+The runs with 1,000 workers and those under [Backpressure](#backpressure) used an earlier build, 4 brokers of 8 cores and 8 to 18 volume servers.
+
+### Throughput by machine count
+
+Each machine has 2 cores and one worker, and the job drains 30 million readings of 400,000 meters per machine. *Linear* is the sum of the same machines' rates when each runs a job of its own at the same time.
+Rates are in million readings/s. One run of each size was verified, and all others had the same digest of every key's records in order.
+
+| machines | 1 (each of the 16) | 4 | of linear | 16 | of linear |
+| --- | --- | --- | --- | --- | --- |
+| `join=broadcast`, from 20% to 80% of the input | 0.42 to 0.69 | 2.23 | 93% | 8.57 | 95% |
+| `join=broadcast`, all of the input | 0.41 to 0.66 | 1.86 | 81% | 7.00 | 80% |
+| `join=keyed`, from 20% to 80% of the input | 0.31 to 0.57 | 1.20 | 59% | 3.87 | 51% |
+| `join=keyed`, all of the input | 0.27 to 0.50 | 1.07 | 63% | 3.30 | 51% |
+
+**The keyed join reaches half of linear on this network.** It sends each reading to another machine twice, and most of the loss is the tunnels' CPU time:
+
+| `join=keyed` | 1 machine | 16 machines |
+| --- | --- | --- |
+| Weir's CPU time per reading | 2.3 µs | 2.6 µs |
+| that of the tunnels, the gateway and the system | 1.3 µs | 2.7 µs |
+| CPU in use or withheld | 93 to 100% | 58 to 88% |
+
+Keys are divided equally, so the busiest machines set the rate. Both at 88% were the second slowest and the one with the largest feeder. Use a broadcast join where the table is small.
+
+### 1,000 workers
+
+1,000 workers of 96 MiB and one thread ran 1,112 tasks on 25 machines of 8 cores, at 50,000 readings/s with 30 s windows and exact output.
+
+| figure | value |
+| --- | --- |
+| deployment | 14 s |
+| checkpoint p50: markers, write | 90 ms, 140 ms |
+| alert delay | at most 0.8 s once warm |
+| window delay p99 | 1.4 s |
+| killed worker; destroyed machine | 2.0 s; 7.6 s |
+| leader | 0.21 cores and 295 kB/s; at a tenth of the load 0.19 cores and 302 kB/s |
+
+### Backpressure
+
+These runs have 400 workers at 2 million readings/s, no history, and exact output. A savepoint was being copied in the store during both.
+
+| scenario | result |
+| --- | --- |
+| the worker of one join task runs for 10 ms of every 100 ms | The sources slowed to 1.5 million readings/s, `job status` named the task, and its worker's memory stayed at 333 MiB. Sampled each second, the last commit was less than 1 s old. After 22 s the task moved, and the job caught up in 4 s. |
+| `feeder-events` is silent for 60 s (`--workload gridcheck.workload.measured.LaggingFeederLoad`) | The joins held 2.3 GB and then paused the sources; the last commit stayed less than 0.9 s old. The job caught up in 62 s, with up to 13 s between commits while it closed the delayed windows. |

@@ -23,6 +23,11 @@ import javax.net.ssl.SSLContext;
  * selects.
  */
 final class ProcessKubelet implements AutoCloseable {
+  private static final String ROLE_LABEL = "app.kubernetes.io/component";
+
+  /** The roles whose new pods stay pending, as during the pull of an image. */
+  final Set<String> pendingRoles = new HashSet<>();
+
   private final KubernetesServer server;
   private final String namespace;
   private final Path directory;
@@ -44,7 +49,7 @@ final class ProcessKubelet implements AutoCloseable {
   /** Returns all pods so far, also those that have ended. */
   List<ProcessPod> listPods(String role) {
     return podsByUid.values().stream()
-        .filter(pod -> pod.getLabel("app.kubernetes.io/component").equals(role))
+        .filter(pod -> pod.getLabel(ROLE_LABEL).equals(role))
         .toList();
   }
 
@@ -56,7 +61,9 @@ final class ProcessKubelet implements AutoCloseable {
   void reconcilePods() throws IOException {
     for (JsonNode resource : server.callApi("GET", getPath("pods"), "").path("items")) {
       String uid = resource.at("/metadata/uid").asText();
-      if (!podsByUid.containsKey(uid) && resource.path("spec").has("nodeName")) {
+      if (!podsByUid.containsKey(uid)
+          && resource.path("spec").has("nodeName")
+          && !pendingRoles.contains(resource.at("/metadata/labels").path(ROLE_LABEL).asText())) {
         startPod(uid, resource);
       }
       if (podsByUid.get(uid) instanceof ProcessPod pod) {

@@ -55,7 +55,7 @@ final class AuditTest {
     killAtSteps(
         MAIN_REGION,
         "TaskCheckpointer.takeSnapshot",
-        "CheckpointStorage.writeCheckpoint",
+        "CheckpointOverflow.writeCheckpoint",
         "CheckpointObject.writeTo",
         "RootSession.handleProposal",
         "CheckpointNode.countDurable",

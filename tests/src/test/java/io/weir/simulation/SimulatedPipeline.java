@@ -13,11 +13,14 @@ import java.util.TreeMap;
 final class SimulatedPipeline implements PipelinedWriter {
   private final SinkWriter writer;
   private final NavigableMap<Long, byte[]> announced = new TreeMap<>();
+  private final NavigableMap<Long, byte[]> unconfirmedChunks;
   private long committedSequence;
   private long publishedSequence;
 
-  SimulatedPipeline(SinkWriter writer) {
+  /** {@code unconfirmedChunks} holds each chunk published ahead, until a call for it succeeds. */
+  SimulatedPipeline(SinkWriter writer, NavigableMap<Long, byte[]> unconfirmedChunks) {
     this.writer = writer;
+    this.unconfirmedChunks = unconfirmedChunks;
     publishedSequence = writer.getPublishedSequence();
   }
 
@@ -48,11 +51,13 @@ final class SimulatedPipeline implements PipelinedWriter {
           && announced.containsKey(publishedSequence + 1)) {
         publishedSequence++;
         writer.publishChunks(List.of(announced.get(publishedSequence)), publishedSequence);
+        unconfirmedChunks.put(publishedSequence, announced.get(publishedSequence));
       }
     } catch (RecordRefusedException exception) {
       throw new IOException(exception);
     }
     announced.headMap(publishedSequence, true).clear();
+    unconfirmedChunks.headMap(lastSequence, true).clear();
   }
 
   @Override

@@ -22,6 +22,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +42,8 @@ final class SimulatedSink implements Sink<String> {
     /** The key is {@code NAME@JOB_SEQUENCE}, since a claim reads only the history of its name. */
     final Map<String, SinkProgress> progressByJob = new HashMap<>();
 
-    List<byte[]> lastPublication = List.of();
+    /** By sequence, the chunks that the last writer has published ahead of the runtime's calls. */
+    final NavigableMap<Long, byte[]> unconfirmedChunks = new TreeMap<>();
 
     /** Chunks that the next publications may repeat once, in this order. */
     final ArrayDeque<byte[]> repeatableChunks = new ArrayDeque<>();
@@ -254,7 +257,6 @@ final class SimulatedSink implements Sink<String> {
             Stream.concat(prepared.stream(), chunks.stream().skip(prepared.size()))
                 .filter(chunk -> !shard.consumeRepetition(chunk))
                 .forEach(SimulatedSink.this::checkChunk);
-            shard.lastPublication = chunks;
             prepared = List.of();
             shard.recordProgress(context, lastSequence, metadata);
             available &= !failsAfterPublication;
@@ -278,7 +280,10 @@ final class SimulatedSink implements Sink<String> {
           @Override
           public void close() {}
         };
-    return pipelineFilter.test(epoch + shardIndex) ? new SimulatedPipeline(writer) : writer;
+    shard.unconfirmedChunks.clear();
+    return pipelineFilter.test(epoch + shardIndex)
+        ? new SimulatedPipeline(writer, shard.unconfirmedChunks)
+        : writer;
   }
 
   /** Returns the progress under the job name of {@code context}, or null. */
@@ -286,9 +291,9 @@ final class SimulatedSink implements Sink<String> {
     return shards.get(shardIndex).progressByName.get(context.jobName());
   }
 
-  /** A reset may repeat a publication whose confirmation no checkpoint has. */
-  void permitRepetitionOfLastPublication() {
-    shards.forEach(shard -> shard.repeatableChunks.addAll(shard.lastPublication));
+  /** A reset may repeat the chunks whose publication no call has confirmed to the runtime. */
+  void permitRepetitionOfUnconfirmedChunks() {
+    shards.forEach(shard -> shard.repeatableChunks.addAll(shard.unconfirmedChunks.values()));
   }
 
   /** Returns an action that restores the present progress. */

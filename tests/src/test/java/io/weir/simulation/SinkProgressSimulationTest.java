@@ -149,7 +149,7 @@ final class SinkProgressSimulationTest {
     job.sink.available = true;
 
     assertStopped(RESET_COMMAND);
-    job.sink.permitRepetitionOfLastPublication();
+    job.sink.permitRepetitionOfUnconfirmedChunks();
     repairSink(Repair.Action.RESET_SINK);
     assertExactOutput();
   }

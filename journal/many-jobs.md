@@ -52,3 +52,4 @@ A variant of `benchmarks/workloads/kafka markers` with 400 shards on those cores
 - The 300 commits are fixed. They suit one leader, whatever the store and the brokers could carry.
 - Each job still fetches and decodes the whole topic by itself.
 - A narrow job does not move when a worker is added, or when a small region moves to its worker.
+- Jobs that are placed at the same time do not see each other's choice. In the simulator, a drain moved all 14 jobs of a worker to one of three others. After five new workers had replaced all others, 50 jobs ran on two.

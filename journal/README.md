@@ -101,5 +101,6 @@ Each file records one design decision: the problem, the options with their numbe
 ## Testing
 
 - [Fault testing](fault-testing.md)
+- [An hour's soak](soak.md)
 - [The method of the failure scenarios](failure-benchmarks.md)
 - [Review of the boundary fixes](boundary-review.md)

@@ -35,12 +35,7 @@ public final class RunFileWriter implements Closeable, ObjectContent {
   private final DiskCache disk;
   private final int segmentBytes;
   private final FileChannel channel;
-  private final ByteWriter segment = new ByteWriter();
-  private final ByteWriter blocks = new ByteWriter();
-  private final LongArrayList hashes = new LongArrayList();
   private final CRC32C fileChecksum = new CRC32C();
-  private final Entry writtenEntry = new Entry();
-  private @Nullable Entry nextEntry;
   private long sizeBytes;
 
   /** Segments shrink with a very small {@code memoryBytes}, since a reader holds one. */
@@ -58,34 +53,7 @@ public final class RunFileWriter implements Closeable, ObjectContent {
 
   /** Appends a run, and returns null if {@code entries} has none. */
   public @Nullable Run writeRun(EntryCursor entries, KeyGroupRange range) throws IOException {
-    var segments = new ArrayList<RunIndex.Segment>();
-    long dataBytes = 0;
-    long entryCount = 0;
-    long lastOrder = -1;
-    for (nextEntry = entries.readEntry(); nextEntry != null; ) {
-      segment.setPosition(0);
-      blocks.setPosition(0);
-      hashes.clear();
-      boolean continuesList = false;
-      while (nextEntry != null && !continuesList && segment.getPosition() < segmentBytes) {
-        continuesList = appendBlock(nextEntry, entries);
-      }
-      byte[] summary = SegmentSummary.encodeSummary(blocks, hashes);
-      segments.add(
-          new RunIndex.Segment(
-              Math.max(Entry.toOrder(hashes.getLong(0)), Math.incrementExact(lastOrder)),
-              writeExtent(segment.getArray(), segment.getPosition()),
-              writeExtent(summary, summary.length)));
-      dataBytes += segment.getPosition();
-      entryCount += hashes.size();
-      lastOrder = Entry.toOrder(hashes.getLong(hashes.size() - 1));
-    }
-    if (segments.isEmpty()) {
-      return null;
-    }
-    byte[] index = RunIndex.CODEC.toBytes(new RunIndex(segments));
-    return new Run(
-        name, writeExtent(index, index.length), dataBytes, entryCount, Run.NO_EXPIRY, range, null);
+    return new RunEncoder().writeRun(entries, range);
   }
 
   @Override
@@ -133,39 +101,6 @@ public final class RunFileWriter implements Closeable, ObjectContent {
     Files.deleteIfExists(localFile);
   }
 
-  /**
-   * Keeps entries of equal order in one block, unless they are parts of one list. Returns true if
-   * the next entry is such a part, which must start a segment.
-   */
-  private boolean appendBlock(Entry first, EntryCursor entries) {
-    int start = segment.getPosition();
-    int limit = start + Math.min(BLOCK_BYTES, segmentBytes / 4);
-    long firstOrder = Entry.toOrder(first.key.hash);
-    Entry entry = first;
-    long order;
-    boolean continuesList;
-    do {
-      order = Entry.toOrder(entry.key.hash);
-      hashes.addLong(entry.key.hash);
-      int entryStart = segment.getPosition();
-      entry.copyEntry(segment);
-      entry = entries.readEntry();
-      continuesList = entry != null && hasKeyAt(entryStart, entry.key);
-    } while (entry != null
-        && !continuesList
-        && (segment.getPosition() < limit || Entry.toOrder(entry.key.hash) == order));
-    nextEntry = entry;
-    int end = segment.getPosition();
-    SegmentSummary.writeBlock(
-        firstOrder, end, Checksums.computeChecksum(segment.getArray(), start, end - start), blocks);
-    return continuesList;
-  }
-
-  private boolean hasKeyAt(int entryStart, StateKey key) {
-    writtenEntry.wrapEntry(segment.getArray(), entryStart);
-    return Entry.compareKeys(writtenEntry.key, key) == 0;
-  }
-
   private Extent writeExtent(byte[] array, int length) throws IOException {
     var extent = new Extent(sizeBytes, length, Checksums.computeChecksum(array, 0, length));
     fileChecksum.update(array, 0, length);
@@ -178,5 +113,87 @@ public final class RunFileWriter implements Closeable, ObjectContent {
       throw exception;
     }
     return extent;
+  }
+
+  /** Owns the buffers of one run, so that a spill file, which stays open, retains none. */
+  private final class RunEncoder {
+    private final ByteWriter segment = new ByteWriter();
+    private final ByteWriter blocks = new ByteWriter();
+    private final LongArrayList hashes = new LongArrayList();
+    private final Entry writtenEntry = new Entry();
+    private @Nullable Entry nextEntry;
+
+    @Nullable Run writeRun(EntryCursor entries, KeyGroupRange range) throws IOException {
+      var segments = new ArrayList<RunIndex.Segment>();
+      long dataBytes = 0;
+      long entryCount = 0;
+      long lastOrder = -1;
+      for (nextEntry = entries.readEntry(); nextEntry != null; ) {
+        segment.setPosition(0);
+        blocks.setPosition(0);
+        hashes.clear();
+        boolean continuesList = false;
+        while (nextEntry != null && !continuesList && segment.getPosition() < segmentBytes) {
+          continuesList = appendBlock(nextEntry, entries);
+        }
+        byte[] summary = SegmentSummary.encodeSummary(blocks, hashes);
+        segments.add(
+            new RunIndex.Segment(
+                Math.max(Entry.toOrder(hashes.getLong(0)), Math.incrementExact(lastOrder)),
+                writeExtent(segment.getArray(), segment.getPosition()),
+                writeExtent(summary, summary.length)));
+        dataBytes += segment.getPosition();
+        entryCount += hashes.size();
+        lastOrder = Entry.toOrder(hashes.getLong(hashes.size() - 1));
+      }
+      if (segments.isEmpty()) {
+        return null;
+      }
+      byte[] index = RunIndex.CODEC.toBytes(new RunIndex(segments));
+      return new Run(
+          name,
+          writeExtent(index, index.length),
+          dataBytes,
+          entryCount,
+          Run.NO_EXPIRY,
+          range,
+          null);
+    }
+
+    /**
+     * Keeps entries of equal order in one block, unless they are parts of one list. Returns true if
+     * the next entry is such a part, which must start a segment.
+     */
+    private boolean appendBlock(Entry first, EntryCursor entries) {
+      int start = segment.getPosition();
+      int limit = start + Math.min(BLOCK_BYTES, segmentBytes / 4);
+      long firstOrder = Entry.toOrder(first.key.hash);
+      Entry entry = first;
+      long order;
+      boolean continuesList;
+      do {
+        order = Entry.toOrder(entry.key.hash);
+        hashes.addLong(entry.key.hash);
+        int entryStart = segment.getPosition();
+        entry.copyEntry(segment);
+        entry = entries.readEntry();
+        continuesList = entry != null && hasKeyAt(entryStart, entry.key);
+      } while (entry != null
+          && !continuesList
+          && (segment.getPosition() < limit || Entry.toOrder(entry.key.hash) == order));
+      nextEntry = entry;
+      int end = segment.getPosition();
+      SegmentSummary.writeBlock(
+          firstOrder,
+          end,
+          Checksums.computeChecksum(segment.getArray(), start, end - start),
+          blocks);
+      return continuesList;
+    }
+
+    private boolean hasKeyAt(int entryStart, StateKey key) {
+      writtenEntry.wrapEntry(segment.getArray(), entryStart);
+      return Entry.compareKeys(writtenEntry.key, key) == 0;
+    }
   }
 }

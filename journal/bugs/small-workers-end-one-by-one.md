@@ -16,3 +16,22 @@
 - **Measured.** In five runs on 40 workers, none ended, and the fullest heap held 22 or 23 MB after a full collection.
 - **Test.** `WaitingRecordsTest.keepsItsBuffersWithinHalfOfTheTasksMemory`, `MemoryPlanTest`.
 - **Cost.** Every worker has 4 MiB less buffer memory: half as much at `96m`, and 5% less at `1g`. A task with a share below 4 MiB lists more chunks in its checkpoints.
+
+## A failover onto few workers
+
+- **How it showed.** One of ten runs on 40 workers of `96m` and busy cores (9d1a67ed) logged `OutOfMemoryError` in 14 lines, and failed its verification. Its logs were lost, so its cause and whether its output was only incomplete are not known. Each worker that ends causes three or four such lines.
+- **Measured.** The grid job read a backlog of 8 million readings on 40 workers of `96m`, which shared 4 busy cores with a second cluster or with tests. `SIGSTOP` made workers silent.
+
+  | build | paused workers | fewest workers of `main` | ended workers | output |
+  | --- | --- | --- | --- | --- |
+  | 88f76061 | none | 34 | 0 | exact |
+  | 88f76061 | 20 | 14 | 0 | exact |
+  | 88f76061 | up to 30, and once the coordinator and the broker | 9 | 0 | exact |
+  | 9d1a67ed | up to 30 | 3 | 2, so the job stopped | exact after `job resume` |
+  | before the fix below | 37 | 3, then 1 | 3 | not verified |
+  | with the fix below | 37 | 3 | 1 | exact |
+
+- **Cause.** A failover places all tasks on the workers that answer, whatever their heap. In the run on 9d1a67ed, the coordinator chose 3 workers although 10 were not paused. Those that ended had more than 30 tasks each, whose minimum buffers do not fit beside the 12 MB of the JVM and the libraries.
+- **Wrong guesses.** The full combiner that keeps its entries (3b635904) and the runs of partitions (30c1ff04) are both in 9d1a67ed. Combiners and fetch queues were not among the largest parts of its two heap dumps.
+- **Fixed part.** In those dumps, about 40 open spill files of restoring tasks retained their write buffers: 8.1 and 8.7 of 30 MB, outside any budget. `RunFileWriter` now has buffers only while it writes a run. `SpillFileHeapTest` fails without that.
+- **Open.** Two dumps of the run with 37 paused workers had no large share of spill files, and a worker still ended with the fix. No single kind of buffer dominates there. A failover could wait until the available heaps hold the tasks, but `HeapEstimate` knows only a lower bound for idle tasks and a high one for small regions, and a job that would fit must not wait. No test shows this.

@@ -143,7 +143,7 @@ adopts the attempt. `AuditTest.survivesOutagesOfTheMajorityTheBrokerAndTheStore`
 
 ## The audit of 0.2.0
 
-These runs preceded those in [the manual](../docs/guarantees.md#results). The audit had no copied store and no savepoints then, so their seeds now draw other faults.
+In the first runs, the audit had no copied store and no savepoints then, so their seeds now draw other faults.
 
 | check | result |
 | --- | --- |
@@ -155,6 +155,45 @@ These runs preceded those in [the manual](../docs/guarantees.md#results). The au
 A recovery reads a checkpoint log without appending to it, so the stale high watermark that once [blocked a sink](deployment.md) might block it too. That did not reproduce.
 In 3 simultaneous kills of all brokers and workers, and in 5 kills of all brokers under 24 idle logs, `OFFSET_NOT_AVAILABLE` occurred and always ended without an append.
 A change of the topic's `min.insync.replicas`, which the sink's case involved, was not tried.
+
+The last runs were on the release, and those with seeds 82, 83 and 85 on slightly earlier builds. Of P5, they checked only that nothing is confirmed.
+
+| check | result |
+| --- | --- |
+| `audit local --faults 20 --seed 86 --rate 5000`: 0.9 million input records | no violation |
+| `audit local --faults 50 --seed 85 --rate 5000`: 1 rescaling, 8 moves of sinks between regions, 3 restores of pinned savepoints, 1.8 million input records | no violation |
+| the same with seed 82 and a checkpoint log: 7 moves, 3 restores, 1.7 million input records | no violation |
+| `audit local --faults 30 --seed 83 --rate 20000 --backlog-seconds 30`, with write groups and relays: 2 rescalings, 5 moves, 2 restores, 4.5 million input records | no violation |
+| `audit local --faults 24 --seed 84 --rate 10000`, modified to use SeaweedFS, where checkpoints have stripes, and to kill only brokers and workers: 3 moves, 1 restore, 2.8 million input records | no violation; a worker that ran all tasks peaked at 504 MiB |
+
+## The audit of 0.4.0
+
+The audit predated zones, standbys, store outages with a log, rolling upgrades and the new operators. Its check of P5's flow also needed an outage while all workers had tasks, which random faults hardly ever left.
+
+| problem | choice |
+| --- | --- |
+| A rollback erases the times at which records were processed. | Each record's flow is checked in every isolated outage whose attempt survives. All of them did. |
+| Calendar windows need days. | A second topic has a day of 4 s. Speculation paces itself by the wall clock, so it stays on the first. |
+| An early result may be any subset of its window. | Each reading has one bit as its amount, so a total names its readings. |
+| The status of a region with a log lags behind its commits. | The rule that a commit lies between a read and its output is skipped for it. |
+
+These runs preceded those in [the manual](../docs/guarantees.md#results), on 6 busy cores and commits of the same day. None had a wrong or missing record.
+
+| `audit` | faults and operations | failed checks |
+| --- | --- | --- |
+| `local --seed 1 --rate 2000 --rolling-upgrade`, with a log | 40 | none |
+| `local --seed 2 --rate 2000` | 60 | A move of sinks was refused while Kafka's transaction markers were late. |
+| `partitions --extended --seed 3 --rate 1500`, with a log | 14 | none |
+| `local --seed 4 --rate 2000`, with a log, write groups and relays | 89 | One by the audit's own error: the region had two workers, and it expected the other one's standby to take over. |
+| `local --seed 5 --rate 12000 --backlog-seconds 30`, with a log | 24 | none |
+| `local --seed 6 --rate 2000 --rolling-upgrade` | 35 | none |
+
+**The store outage without commits (seed 11).** Appends were exceeding their timeout several times a second, so `FallbackWrite` sent checkpoints to the store; the last timeout before the outage preceded it by about 0.2 s.
+The workers kept appending, at the interval of 1 s for an absent leader, and nothing that was read after the first 0.1 s became visible until the store returned. One sink shard, which was behind, also failed to read its output from the store.
+The likely cause: a fallback that the store wins is used at once, unlike a consolidation, and `LogVerifier` commits nothing that needs an object which the leader has not listed. This is read from the logs and the code, and has no test.
+A fix would let the fallback keep its blobs until the leader has verified the object, and append them again otherwise.
+
+With the job of the audit, whose keyed state is small, one savepoint took 487 MB. The cause was not examined.
 
 ## Threads of a restore
 

@@ -100,3 +100,11 @@ The leader's three collections in that time suggest that it read tens of megabyt
 - An append's timeout of 150 ms expired 58 times in that storm, and each expiry wrote the record twice. It now grows with the record.
 
 None was timed alone. Not built: reading only a suffix. A record that refers to its predecessor proves that the predecessor was confirmed, so all later checkpoints follow it in the log. But a storm's records need not refer to each other.
+
+## A delayed proposal
+
+Seed 1020940 broke P6. A coordinator woke from a pause, won an election, and handled a proposal of checkpoint 15 that had waited on its link. The collector had deleted that proposal's objects, which the leader took for a copy of the store.
+During such a mismatch, a recovery starts from no later checkpoint than the last known commit. That was 83, since the previous leader had confirmed 84 to 89 without an entry in the replicated log. The root was silent, so no later proposal ended the mismatch.
+
+A proposal before the reported checkpoint now sets no limit. That checkpoint is at least the store's newest at the adoption, and the collector runs only at checkpoints that the store has, so it has deleted no object that a later proposal needs.
+A region without a log was not affected: the store has all its commits. Not examined: a delayed proposal of exactly that checkpoint which also announces an object that has been collected.

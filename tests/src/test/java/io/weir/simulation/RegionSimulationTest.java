@@ -32,6 +32,15 @@ final class RegionSimulationTest {
     Simulation.runWithZoneLosses(seed, directory);
   }
 
+  /**
+   * A coordinator wakes, wins an election and handles a proposal whose objects are collected. The
+   * root is silent, and the previous leader's last commits are only in the checkpoint log.
+   */
+  @Test
+  void recoversUnloggedCommitsAfterADelayedProposal() {
+    Simulation.runWithZoneLosses(1_020_940, directory);
+  }
+
   @SeededTest(seedCount = 30)
   void movesSinksWhileTheTimesOfSourcesLagTheirOffsets(long seed) {
     runUpdates(seed, RegionJob::createWithDelayedCounts);

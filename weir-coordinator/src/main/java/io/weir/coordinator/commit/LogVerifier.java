@@ -27,6 +27,9 @@ final class LogVerifier extends CommitVerifier {
   private final Set<String> foundNames = new HashSet<>();
   private List<StoreReference> references = List.of();
 
+  /** The checkpoint of the proposal that has the {@code references}. */
+  private long proposedId;
+
   /** Repeats the last call, whose proposal waits for the check in progress. */
   private @Nullable Runnable deferredCall;
 
@@ -42,6 +45,7 @@ final class LogVerifier extends CommitVerifier {
   @Override
   void verifyProposal(long committedId, CommitProposal proposal, Runnable listener) {
     references = proposal.references();
+    proposedId = proposal.checkpointId();
     List<String> names = references.stream().map(StoreReference::objectName).toList();
     foundNames.retainAll(names);
     if (getEvidence() instanceof String evidence
@@ -77,7 +81,9 @@ final class LogVerifier extends CommitVerifier {
   @Override
   long getMaxBaseId(long reportedId) {
     long firstId = findFirstUnverifiedId();
-    return getEvidence() == null || firstId == StoreReference.ANNOUNCED
+    // The collector may have deleted the objects of a delayed proposal, which is no mismatch. A
+    // limit would then discard the commits of an earlier leader that only the checkpoint log has.
+    return getEvidence() == null || firstId == StoreReference.ANNOUNCED || proposedId < reportedId
         ? Long.MAX_VALUE
         : Math.max(reportedId, firstId - 1);
   }

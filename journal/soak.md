@@ -30,4 +30,11 @@ A second experiment, with two workers at 5,000 readings/s, upgraded the job ever
 
 So that growth has a bound. The heap figures include up to 8 MiB of gaps, which the parallel collector leaves and the histogram counts.
 
-Not explained: in a control without upgrades, one worker's byte arrays grew from 12 to 17 MiB in four minutes. In the soak, such ramps of about 0.5 MiB per minute ended at a plateau or at the next restart of the region, and no region ran for more than 15 minutes without one.
+No region of the soak ran for more than 15 minutes without a restart, so a third experiment ran those two workers for 31 minutes without any fault. Their heaps, without the gaps, were these:
+
+| minute | 2 | 10 | 20 | 30 |
+| --- | --- | --- | --- | --- |
+| heap MiB | 29.6, 39.2 | 29.0, 38.7 | 30.5, 40.7 | 31.1, 41.4 |
+| resident MiB | 435, 442 | 442, 449 | 444, 451 | 446, 451 |
+
+The rise of 0.6 to 0.7 MiB in the last 10 minutes is mostly byte arrays, and is not explained. A leak of that size needs a longer run to exclude.

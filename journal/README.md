@@ -103,4 +103,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fault testing](fault-testing.md)
 - [An hour's soak](soak.md)
 - [The method of the failure scenarios](failure-benchmarks.md)
+- [Earlier runs on one machine](earlier-scenario-runs.md)
 - [Review of the boundary fixes](boundary-review.md)

@@ -1,7 +1,7 @@
 # The method of the failure scenarios
 
 The fault figures came from `benchmarks/grid --faults`, with one broker and a directory store, and from scripts at 3,000 readings/s. Nobody could repeat them, or compare a change with a target.
-`benchmarks/scenario` now defines each scenario as options of `benchmarks/grid`. docs/benchmarks/failures.md has the definitions and all runs at the full rates.
+`benchmarks/scenario` now defines each scenario as options of `benchmarks/grid`. docs/benchmarks/failures.md has the definitions and the current runs, and [another entry](earlier-scenario-runs.md) the earlier ones.
 
 ## Decisions
 

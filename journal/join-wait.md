@@ -40,7 +40,7 @@ and the region wrote checkpoints of 100 to 331 MB that took 3 to 6 s each.
 | **both limits rise to 30 s once the join holds 128 KiB** | Chosen. A slow source behaves as before. The reader stops fetching a partition with a deferred record once half of its memory for them is used, and the other half takes the fetches in flight. |
 
 The suspended partitions' lag is not readable, so the throttle and the controller see no overload. A stop or a cut uses the short limits.
-At 100,000 readings/s on four cores, a stall of 7 s left the alert region's checkpoints at 50 kB or less. [Failure benchmarks](../docs/benchmarks/failures.md) has the scenario `feeder-stalled`.
+At 100,000 readings/s on four cores, a stall of 7 s left the alert region's checkpoints at 50 kB or less. [The earlier runs](earlier-scenario-runs.md) include the scenario `feeder-stalled`.
 
 ## A failed comparison
 

@@ -164,8 +164,9 @@ The threshold is the one with which an earlier run on 16 cores had 0.8 s. A lowe
 I first let a small region grow when it was 90% busy, as the former rule did at 75%. In `half-capacity` on two contended cores, it kept its alerts below a second, and then spread onto the returned workers.
 Those were cold and shared its cores, so the alerts were 11 s late. A growth now needs a lag. I have not repeated the run.
 
-`benchmarks/scale` still misses its 3 s. Its one run with the rules for a saturated machine, at 1f156698, had no false move and tasks on all 1,000 workers, but a largest warm delay of 5.2 s.
+`benchmarks/scale` still misses its 3 s. Its first run with the rules for a saturated machine, at 1f156698, had no false move and tasks on all 1,000 workers, but a largest warm delay of 5.2 s.
 The host withheld 4.9 cores on average, and the workers used 21.4 of their 26, so the machine was presumably saturated throughout. That run had no thread samples, and does not show whether an undisturbed machine passes.
+A second run, at 6da3b458 with 1.4 cores of steal and 15.7 used by the workers, reached 3.6 s in one peak, and 6.5 s at the kill.
 What stands in the way is the kernel's equal share for each process: on a saturated machine, an alert worker got 0.06 to 0.15 cores, and needed 0.21. The throttle was on in both sampled runs and did not free them, presumably because it limits neither markers, heartbeats nor compilation.
 The design to try is a higher scheduling weight for the processes of a small region. `cluster start` lowers the priority of all such workers before any has a role, and an unprivileged process cannot raise its threads' priority again.
 

@@ -97,6 +97,17 @@ The 2.2 s are also within the 2.1 to 2.8 s of 7469142a, which had no speculation
 
 In a storm, the two runs with little steal time had an alert p99 of 104 and 109 ms, against 77 to 88 ms at 7469142a. Since f568b34a also halved the alert sink's shards, the cause is unknown. No storm ran with only one of the changes.
 
+Two further pairs ran at 9d1a67ed, with `benchmarks/scenario live` and exact output:
+
+| speculation | alert p50 | p99 | p99.9 | input acknowledgment p99 | window p50 | p99 | engine's cores | steal time, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| on | 29 | 77 | 129 | 27 | 1,339 | 2,200 | 5.13 | 6 |
+| off | 28 | 58 | 87 | 12 | 1,372 | 2,589 | 4.58 | 2 |
+| on | 27 | 52 | 79 | 12 | 1,079 | 1,666 | 4.59 | 2 |
+| off | 29 | 66 | 91 | 15 | 1,392 | 3,123 | 4.91 | 39 |
+
+**The grid job keeps speculation.** It lowered the window p99 in all three quiet pairs, by 0.4 to 1.5 s. Its cost in alert delay and cores is smaller than the spread between runs, in which the alert p99 follows the input's acknowledgment.
+
 ### At the full shape
 
 One close of 8 million windows with 2 TB of history, on 25 machines and before the work was spread. Seconds since the close: half, 90% and all.

@@ -8,7 +8,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <weir.version>0.4.0-SNAPSHOT</weir.version>
+    <weir.version>0.5.0-SNAPSHOT</weir.version>
   </properties>
 
   <!-- The workers have the provided libraries. Those with the default scope go into the job's JAR. -->

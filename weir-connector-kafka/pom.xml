@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.weir</groupId>
     <artifactId>weir-parent</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.5.0-SNAPSHOT</version>
   </parent>
   <artifactId>weir-connector-kafka</artifactId>
   <description>The Kafka source, sink and transport.</description>

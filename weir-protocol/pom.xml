@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.weir</groupId>
     <artifactId>weir-parent</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.5.0-SNAPSHOT</version>
   </parent>
   <artifactId>weir-protocol</artifactId>
   <description>Scheduling, messaging and job descriptions shared by workers and coordinators.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.weir</groupId>
     <artifactId>weir-parent</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.5.0-SNAPSHOT</version>
   </parent>
   <artifactId>weir-runtime</artifactId>
   <description>The planner, tasks, channels, operators and the checkpoint protocol.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.weir</groupId>
     <artifactId>weir-parent</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.5.0-SNAPSHOT</version>
   </parent>
   <artifactId>weir-state</artifactId>
   <description>Keyed state, checkpoint objects and garbage collection.</description>

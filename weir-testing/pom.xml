@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.weir</groupId>
     <artifactId>weir-parent</artifactId>
-    <version>0.4.0-SNAPSHOT</version>
+    <version>0.5.0-SNAPSHOT</version>
   </parent>
   <artifactId>weir-testing</artifactId>
   <description>The job test driver and contract suites for plug-in authors.</description>

@@ -12,7 +12,7 @@ public final class FormatVersion {
   /** The first version that has messages, and that later releases can write. */
   public static final int FIRST_ROLLING = 4;
 
-  private static final int LATEST = 4;
+  private static final int LATEST = 5;
   private static final AtomicInteger ACTIVE = new AtomicInteger(LATEST);
 
   private FormatVersion() {}

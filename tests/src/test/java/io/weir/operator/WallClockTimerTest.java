@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -149,6 +150,38 @@ final class WallClockTimerTest {
 
       assertThat(driver.readOutput("output", Command.class))
           .containsExactly(new Command("a", 700, false));
+    }
+  }
+
+  /** Partition 1 is silent, and up to 3 of the last records are dated a century ahead. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void givesAResultBeforeTheFirstWatermarkTheTimeOfRecentRecords(long seed) {
+    Job job =
+        createJob(
+            (_, commands) ->
+                partitionByKey(addTimers(commands))
+                    .process(
+                        "time",
+                        Command.class,
+                        (_, context) ->
+                            context.emit(new Command("a", context.getTimestamp(), false))));
+    var random = new Random(seed);
+    int recordCount = 1 + random.nextInt(12);
+    try (var driver = new JobTestDriver(job, Map.of(), Map.of("commands", 2))) {
+      for (int hour = 1; hour <= recordCount + seed % 4; hour++) {
+        long time = hour <= recordCount ? hour * TimeJobs.HOUR : TimeJobs.CENTURY;
+        driver.pipeInputAt("commands", 0, time, new Command("a", 60_000, false));
+        if (random.nextInt(3) == 0) {
+          driver.updateJob(job, Map.of("tasks", Integer.toString(1 + random.nextInt(3))));
+        }
+      }
+      driver.advanceClock(Duration.ofMinutes(1));
+
+      assertThat(driver.readOutput("output", Command.class))
+          .singleElement()
+          .extracting(Command::epochMillis, InstanceOfAssertFactories.LONG)
+          .isBetween(Math.max(1, recordCount - 3) * TimeJobs.HOUR, recordCount * TimeJobs.HOUR);
     }
   }
 

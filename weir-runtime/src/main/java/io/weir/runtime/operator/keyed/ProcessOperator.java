@@ -35,6 +35,7 @@ public final class ProcessOperator extends TimerOperator {
   private final boolean sorted;
   private final Scheduler scheduler;
   private final @Nullable WallClockTimers wallClockTimers;
+  private final RecentTimestamps recentTimestamps;
   private final TimerQueue.Handler wallClockHandler = new WallClockHandler();
 
   /**
@@ -56,6 +57,7 @@ public final class ProcessOperator extends TimerOperator {
       wallClockTimers = null;
       WallClockTimers.dropTimers(setup.context(), setup.store());
     }
+    recentTimestamps = new RecentTimestamps(setup.context().restored());
     this.versionPositions = versionPositions;
     this.sorted = sorted;
     function = process.function();
@@ -121,6 +123,9 @@ public final class ProcessOperator extends TimerOperator {
 
   @Override
   protected boolean processRecord(StateKey key, ByteReader value) {
+    if (wallClockTimers != null && outputTime == Times.UNKNOWN) {
+      recentTimestamps.addTimestamp(current.timestamp);
+    }
     functionContext.setKey(key);
     if (versionPositions != null) {
       versionPositions.startCall(key);
@@ -140,6 +145,7 @@ public final class ProcessOperator extends TimerOperator {
     super.writeSnapshot(snapshot);
     if (wallClockTimers != null) {
       wallClockTimers.writeSnapshot(snapshot);
+      recentTimestamps.writeSnapshot(snapshot, outputTime);
     }
     floor.writeSnapshot(snapshot);
     if (versionPositions != null) {
@@ -192,7 +198,11 @@ public final class ProcessOperator extends TimerOperator {
 
     @Override
     public void handleTimer(StateKey key, long epochMillis) {
-      startTimerCall(key, Times.UNKNOWN);
+      startTimerCall(
+          key,
+          outputTime == Times.UNKNOWN
+              ? recentTimestamps.findMinTimestamp(epochMillis)
+              : Times.UNKNOWN);
       function.handleWallClockTimer(epochMillis, functionContext);
     }
   }

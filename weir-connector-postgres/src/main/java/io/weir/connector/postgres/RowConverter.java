@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts or refuses the values that {@code json_to_recordset} would silently drop or misread. */
 final class RowConverter {
-  /** PostgreSQL reads all but the last 4 digits as the year, also those of an epoch time. */
-  private static final Pattern OVERLONG_DATE = Pattern.compile("[0-9]{9,}");
+  /**
+   * PostgreSQL reads all but the last 4 digits as the year, also those of an epoch time, and adds a
+   * century to a year of 2 digits.
+   */
+  private static final Pattern DATE_NUMBER = Pattern.compile("[0-9]{7,8}");
+
+  private static final Pattern TIME_NUMBER = Pattern.compile("[0-9]{1,6}");
 
   /** Enough decimals for a microsecond as a fraction of a year. */
   private static final int MAX_SCALE = 20;
@@ -67,6 +72,7 @@ final class RowConverter {
         : type.isComposite()
             || type.isJson()
             || type.hasDate()
+            || type.isTimeOfDay()
             || type.isInterval()
             || type.isMoney();
   }
@@ -91,13 +97,16 @@ final class RowConverter {
     if (type.isComposite() && json.startsWith("{")) {
       return jsonText.mapMembers(json, (name, value) -> convertField(path, type, name, value));
     }
-    if (type.hasDate() && OVERLONG_DATE.matcher(json).matches()) {
+    boolean number = json.startsWith("-") || Character.isDigit(json.charAt(0));
+    if (number && type.hasDate() && !DATE_NUMBER.matcher(json).matches()) {
       throw new SQLException(
           "column=%s reads a number as YYYYMMDD, which value=%s is not: write a String, or for a timestamp column a long of epoch milliseconds"
               .formatted(path, json),
           "22008");
     }
-    boolean number = json.startsWith("-") || Character.isDigit(json.charAt(0));
+    if (number && type.isTimeOfDay()) {
+      return formatTimeOfDay(path, json);
+    }
     if (type.isUnitlessInterval() && number) {
       throw new SQLException(
           "column=%s has no unit for value=%s from before an update: alter its type back until that row is published"
@@ -113,6 +122,20 @@ final class RowConverter {
           : JsonText.quoteString(formatDecimal(json, MAX_SCALE).replace(".", moneySeparator));
     }
     return type.isJson() && json.startsWith("\"") ? jsonText.unquoteDocument(json) : json;
+  }
+
+  /**
+   * Adds the leading zeros, since PostgreSQL reads 4 digits as HHMM. It checks the hours and the
+   * minutes itself, but carries second 60 into the next minute.
+   */
+  private static String formatTimeOfDay(String path, String json) throws SQLException {
+    if (!TIME_NUMBER.matcher(json).matches() || Integer.parseInt(json) % 100 >= 60) {
+      throw new SQLException(
+          "column=%s reads a number as HHMMSS, which value=%s is not: write a String"
+              .formatted(path, json),
+          "22008");
+    }
+    return JsonText.quoteString("0".repeat(6 - json.length()) + json);
   }
 
   /** Returns the number {@code json} without an exponent. */

@@ -193,6 +193,10 @@ record TableCatalog(
       return outputFunction.equals("date_out") || isTimestamp();
     }
 
+    boolean isTimeOfDay() {
+      return outputFunction.equals("time_out") || outputFunction.equals("timetz_out");
+    }
+
     boolean isTimestamp() {
       return outputFunction.startsWith("timestamp");
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 
 /**
@@ -94,7 +95,9 @@ public final class Avro {
 
   private static Schema parseSchema(RegistrySchema schema) {
     try {
-      return parseSchema(schema, new Schema.Parser().setValidateDefaults(false), new HashSet<>());
+      // Registries have schemas that earlier versions of Avro accepted, with any namespace.
+      var parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+      return parseSchema(schema, parser, new HashSet<>());
     } catch (AvroRuntimeException exception) {
       throw new IllegalArgumentException(
           "the Avro schema is invalid: " + exception.getMessage(), exception);

@@ -2,6 +2,7 @@ package io.weir.format.avro;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.api.io.MalformedRecordException;
 import io.weir.codec.Utf8;
@@ -26,6 +27,14 @@ final class AvroInput {
     this.array = array;
     position = offset;
     end = offset + length;
+  }
+
+  /** Adds the length that the registry's format omits if the whole schema is {@code bytes}. */
+  static AvroInput ofRawBytes(byte[] array, int offset, int length) {
+    var encoded = new ByteWriter(length + Long.BYTES);
+    encoded.writeVarLong((long) length << 1);
+    encoded.writeBytes(array, offset, length);
+    return new AvroInput(encoded.getArray(), 0, encoded.getPosition());
   }
 
   /** Reads a zigzag varint. {@code path} names its field in an error. */

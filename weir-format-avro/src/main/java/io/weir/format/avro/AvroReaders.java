@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ final class AvroReaders {
     var branches = new ArrayList<ValueReader>();
     for (Schema branch : schema.getTypes()) {
       try {
+        if (AvroUnions.namesOtherType(branch, schema, type)) {
+          throw new IllegalArgumentException(
+              "branch=%s of the union is not %s"
+                  .formatted(branch.getFullName(), type.boxed().getSimpleName()));
+        }
         branches.add(createReader(branch, type, naming));
       } catch (IllegalArgumentException mismatch) {
         String message =
@@ -129,13 +135,22 @@ final class AvroReaders {
     };
   }
 
-  /** Avro's symbols are usually in upper case, so a constant also has its own name. */
+  /**
+   * Avro's symbols are usually in upper case, so a constant also has its own name. A converted name
+   * that several constants share stands for none.
+   */
   private static Map<String, Object> mapConstants(JavaType type, JsonNaming naming) {
     var constants = new HashMap<String, Object>();
-    for (Object constant : type.boxed().getEnumConstants()) {
-      constants.putIfAbsent(naming.convertConstant(constant), constant);
-      constants.put(((Enum<?>) constant).name(), constant);
-    }
+    List<Object> all = List.of((Object[]) type.boxed().getEnumConstants());
+    all.stream()
+        .collect(Collectors.groupingBy(naming::convertConstant))
+        .forEach(
+            (name, group) -> {
+              if (group.size() == 1) {
+                constants.put(name, group.getFirst());
+              }
+            });
+    all.forEach(constant -> constants.put(((Enum<?>) constant).name(), constant));
     return constants;
   }
 

@@ -1,5 +1,7 @@
 package io.weir.format.avro;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.codec.Codecs;
 import io.weir.codec.RecordType;
 import io.weir.codec.json.JsonNaming;
@@ -10,6 +12,7 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -22,18 +25,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the Avro schema of a Java type. */
 final class AvroSchemas {
-  private static final Map<Class<?>, Schema.Type> PRIMITIVES =
-      Map.of(
-          Boolean.class, Schema.Type.BOOLEAN,
-          Integer.class, Schema.Type.INT,
-          Long.class, Schema.Type.LONG,
-          Float.class, Schema.Type.FLOAT,
-          Double.class, Schema.Type.DOUBLE,
-          String.class, Schema.Type.STRING,
-          byte[].class, Schema.Type.BYTES);
+  private static final Map<Class<?>, Schema.Type> TYPES =
+      Map.ofEntries(
+          Map.entry(Boolean.class, Schema.Type.BOOLEAN),
+          Map.entry(Integer.class, Schema.Type.INT),
+          Map.entry(Long.class, Schema.Type.LONG),
+          Map.entry(Float.class, Schema.Type.FLOAT),
+          Map.entry(Double.class, Schema.Type.DOUBLE),
+          Map.entry(String.class, Schema.Type.STRING),
+          Map.entry(byte[].class, Schema.Type.BYTES),
+          Map.entry(Instant.class, Schema.Type.LONG),
+          Map.entry(LocalDate.class, Schema.Type.INT),
+          Map.entry(UUID.class, Schema.Type.STRING),
+          Map.entry(BigDecimal.class, Schema.Type.BYTES),
+          Map.entry(List.class, Schema.Type.ARRAY),
+          Map.entry(Map.class, Schema.Type.MAP));
 
   private final JsonNaming naming;
   private final Map<Class<?>, Schema> namedSchemas = new HashMap<>();
+  private final Map<String, Schema> schemasByFullName = new HashMap<>();
 
   private AvroSchemas(JsonNaming naming) {
     this.naming = naming;
@@ -56,6 +66,15 @@ final class AvroSchemas {
     }
   }
 
+  /** Returns the Avro type of the derived schema of {@code type}, apart from null. */
+  static Schema.Type getType(JavaType type) {
+    Class<?> raw = type.boxed();
+    if (raw.isRecord() || raw.isEnum()) {
+      return raw.isRecord() ? Schema.Type.RECORD : Schema.Type.ENUM;
+    }
+    return requireNonNull(TYPES.get(raw));
+  }
+
   /** Returns the unit of a timestamp with a zone, or null for any other schema. */
   static @Nullable ChronoUnit findTimeUnit(Schema schema) {
     return switch (schema.getLogicalType()) {
@@ -71,13 +90,16 @@ final class AvroSchemas {
     if (type.element() != null) {
       checkType(type.element(), naming);
     } else if (raw.isRecord()) {
+      var names = new HashSet<String>();
       for (RecordComponent component : RecordType.of(raw).components()) {
-        checkType(
-            JavaType.describeComponent(component, naming.convertComponent(component)), naming);
+        String name = naming.convertComponent(component);
+        if (!names.add(name)) {
+          throw new IllegalArgumentException(
+              "record %s has two components with fieldName=%s".formatted(raw.getName(), name));
+        }
+        checkType(JavaType.describeComponent(component, name), naming);
       }
-    } else if (!raw.isEnum()
-        && !PRIMITIVES.containsKey(raw)
-        && !List.of(Instant.class, LocalDate.class, UUID.class, BigDecimal.class).contains(raw)) {
+    } else if (!raw.isEnum() && !TYPES.containsKey(raw)) {
       throw new IllegalArgumentException(
           "field %s of type=%s has no Avro form".formatted(type.path(), raw.getName()));
     }
@@ -93,8 +115,6 @@ final class AvroSchemas {
     if (type.element() != null) {
       Schema element = deriveNullable(type.element());
       return raw == List.class ? Schema.createArray(element) : Schema.createMap(element);
-    } else if (PRIMITIVES.get(raw) instanceof Schema.Type primitive) {
-      return Schema.create(primitive);
     } else if (raw == Instant.class) {
       return LogicalTypes.timestampMicros().addToSchema(Schema.create(Schema.Type.LONG));
     } else if (raw == LocalDate.class) {
@@ -105,21 +125,42 @@ final class AvroSchemas {
       throw new IllegalArgumentException(
           "field %s is a BigDecimal, whose precision and scale only a schema can give: pass one to createEncoder"
               .formatted(type.path()));
+    } else if (TYPES.get(raw) instanceof Schema.Type primitive) {
+      return Schema.create(primitive);
     }
     Schema schema = namedSchemas.get(raw);
     if (schema == null) {
-      schema = deriveNamed(raw);
+      schema = deriveUniquelyNamed(raw);
       namedSchemas.put(raw, schema);
     }
     return schema;
   }
 
-  private Schema deriveNamed(Class<?> type) {
+  /**
+   * The namespace is the package. If another definition has taken that full name, it also includes
+   * the enclosing classes.
+   */
+  private Schema deriveUniquelyNamed(Class<?> type) {
+    // The binary name of a local class has a number before its simple name.
+    String path = type.getName().replaceAll("\\$(?=[0-9])", "._").replace('$', '.');
+    String enclosingPath = type.isMemberClass() ? path.substring(0, path.lastIndexOf('.')) : path;
+    for (String namespace : List.of(type.getPackageName(), enclosingPath)) {
+      Schema schema = deriveNamed(type, namespace);
+      if (schemasByFullName.computeIfAbsent(schema.getFullName(), _ -> schema).equals(schema)) {
+        return schema;
+      }
+    }
+    throw new IllegalArgumentException(
+        "type=%s has the Avro name of another type: pass a schema to createEncoder"
+            .formatted(type.getName()));
+  }
+
+  private Schema deriveNamed(Class<?> type, String namespace) {
     if (type.isEnum()) {
       return Schema.createEnum(
           type.getSimpleName(),
           null,
-          type.getPackageName(),
+          namespace,
           Stream.of(type.getEnumConstants()).map(naming::convertConstant).toList());
     }
     var fields = new ArrayList<Schema.Field>();
@@ -134,6 +175,6 @@ final class AvroSchemas {
               null,
               fieldType.nullable() ? JsonProperties.NULL_VALUE : null));
     }
-    return Schema.createRecord(type.getSimpleName(), null, type.getPackageName(), false, fields);
+    return Schema.createRecord(type.getSimpleName(), null, namespace, false, fields);
   }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Conversions;
 import org.apache.avro.LogicalTypes;
@@ -49,7 +50,17 @@ final class AvroWriters {
 
   /** Throws an IllegalArgumentException unless {@code schema} can take the values of the type. */
   Encoder<Object> createEncoder(Schema schema, Class<?> type) {
-    return createWriter(schema, JavaType.describeClass(type))::writeValue;
+    JavaType javaType = JavaType.describeClass(type);
+    if (schema.getType() != Schema.Type.BYTES) {
+      return createWriter(schema, javaType)::writeValue;
+    }
+    // The registry's format omits the length if the whole schema is bytes.
+    Encoder<Object> encoder =
+        findBytesEncoder(schema, javaType, (bytes, output) -> output.writeBytes(bytes));
+    if (encoder == null) {
+      throw javaType.createMismatch(schema);
+    }
+    return selectBranch(encoder, -1, -1, javaType.path())::writeValue;
   }
 
   private ValueWriter createWriter(Schema schema, JavaType type) {
@@ -60,16 +71,26 @@ final class AvroWriters {
           "field " + type.path() + " is @Nullable, and its Avro type is no union with null");
     }
     IllegalArgumentException mismatch = type.createMismatch(schema);
-    for (int index = 0; index < branches.size(); index++) {
+    var encodersByBranch = new LinkedHashMap<Schema, Encoder<Object>>();
+    for (Schema branch : branches) {
       try {
-        if (findEncoder(branches.get(index), type) instanceof Encoder<Object> encoder) {
-          return selectBranch(encoder, schema.isUnion() ? index : -1, nullIndex, type.path());
+        if (!(schema.isUnion() && AvroUnions.namesOtherType(branch, schema, type))
+            && findEncoder(branch, type) instanceof Encoder<Object> encoder) {
+          encodersByBranch.put(branch, encoder);
         }
       } catch (IllegalArgumentException nested) {
         mismatch = nested;
       }
     }
-    throw mismatch;
+    if (encodersByBranch.isEmpty()) {
+      throw mismatch;
+    }
+    Schema branch = AvroUnions.selectBranch(List.copyOf(encodersByBranch.keySet()), type);
+    return selectBranch(
+        requireNonNull(encodersByBranch.get(branch)),
+        schema.isUnion() ? branches.indexOf(branch) : -1,
+        nullIndex,
+        type.path());
   }
 
   /** An index is -1 if the schema is no union, or has no null. */
@@ -99,8 +120,9 @@ final class AvroWriters {
       case MAP -> raw == Map.class ? createMapEncoder(schema, type) : null;
       case ENUM -> raw.isEnum() ? createEnumEncoder(schema, type) : null;
       case INT, LONG -> findIntegerEncoder(schema, type);
-      case STRING -> findTextEncoder(raw);
-      case BYTES, FIXED -> findBytesEncoder(schema, type);
+      case STRING -> findTextEncoder(type);
+      case BYTES -> findBytesEncoder(schema, type, AvroWriters::writeBytes);
+      case FIXED -> findBytesEncoder(schema, type, createFixedEncoder(schema, type));
       case BOOLEAN ->
           raw == Boolean.class
               ? (value, output) -> output.writeByte((boolean) value ? 1 : 0)
@@ -203,7 +225,19 @@ final class AvroWriters {
       }
       indexes.put(constant, schema.getEnumOrdinal(symbol));
     }
+    checkDistinctSymbols(type, constant -> requireNonNull(indexes.get(constant)));
     return (value, output) -> writeLong(requireNonNull(indexes.get(value)), output);
+  }
+
+  private static void checkDistinctSymbols(JavaType type, Function<Object, Object> getSymbol) {
+    var constantsBySymbol = new HashMap<Object, Object>();
+    for (Object constant : type.boxed().getEnumConstants()) {
+      if (constantsBySymbol.put(getSymbol.apply(constant), constant) instanceof Enum<?> other) {
+        throw new IllegalArgumentException(
+            "the constants %s and %s of field %s have the same symbol"
+                .formatted(other.name(), ((Enum<?>) constant).name(), type.path()));
+      }
+    }
   }
 
   private static @Nullable Encoder<Object> findIntegerEncoder(Schema schema, JavaType type) {
@@ -225,28 +259,30 @@ final class AvroWriters {
     return null;
   }
 
-  private @Nullable Encoder<Object> findTextEncoder(Class<?> type) {
-    if (type.isEnum()) {
+  private @Nullable Encoder<Object> findTextEncoder(JavaType type) {
+    Class<?> raw = type.boxed();
+    if (raw.isEnum()) {
+      checkDistinctSymbols(type, naming::convertConstant);
       return (value, output) -> writeBytes(Utf8.encodeText(naming.convertConstant(value)), output);
     }
-    return type == String.class || type == UUID.class
+    return raw == String.class || raw == UUID.class
         ? (value, output) -> writeBytes(Utf8.encodeText(value.toString()), output)
         : null;
   }
 
-  private static @Nullable Encoder<Object> findBytesEncoder(Schema schema, JavaType type) {
-    boolean fixed = schema.getType() == Schema.Type.FIXED;
-    Encoder<byte[]> encoder =
-        !fixed
-            ? AvroWriters::writeBytes
-            : (bytes, output) -> {
-              if (bytes.length != schema.getFixedSize()) {
-                throw new IllegalArgumentException(
-                    "field %s has byteCount=%d, and its Avro type has size=%d"
-                        .formatted(type.path(), bytes.length, schema.getFixedSize()));
-              }
-              output.writeBytes(bytes);
-            };
+  private static Encoder<byte[]> createFixedEncoder(Schema schema, JavaType type) {
+    return (bytes, output) -> {
+      if (bytes.length != schema.getFixedSize()) {
+        throw new IllegalArgumentException(
+            "field %s has byteCount=%d, and its Avro type has size=%d"
+                .formatted(type.path(), bytes.length, schema.getFixedSize()));
+      }
+      output.writeBytes(bytes);
+    };
+  }
+
+  private static @Nullable Encoder<Object> findBytesEncoder(
+      Schema schema, JavaType type, Encoder<byte[]> encoder) {
     if (type.boxed() == byte[].class) {
       return (value, output) -> encoder.encodeValue((byte[]) value, output);
     }
@@ -257,7 +293,7 @@ final class AvroWriters {
     // It refuses a value that needs rounding, or exceeds the precision.
     var conversion = new Conversions.DecimalConversion();
     return (value, output) -> {
-      if (fixed) {
+      if (schema.getType() == Schema.Type.FIXED) {
         encoder.encodeValue(
             conversion.toFixed((BigDecimal) value, schema, decimal).bytes(), output);
       } else {

@@ -35,12 +35,16 @@ final class ReaderCompiler {
   private ReaderCompiler(Schema schema, Class<?> type, JsonNaming naming) {
     record = RecordType.of(type);
     List<RecordComponent> components = record.components();
+    List<String> names = components.stream().map(naming::convertComponent).toList();
     var indexesByPosition = new HashMap<Integer, Integer>();
     for (int index = 0; index < components.size(); index++) {
-      String name = naming.convertComponent(components.get(index));
-      Schema.Field field = findField(schema, name);
-      if (field == null || indexesByPosition.putIfAbsent(field.pos(), index) != null) {
-        steps.add(new Step(createDefault(components.get(index), name), index));
+      Schema.Field field = findField(schema, names.get(index), names);
+      if (field == null) {
+        steps.add(new Step(createDefault(components.get(index), names.get(index)), index));
+      } else if (indexesByPosition.put(field.pos(), index) instanceof Integer otherIndex) {
+        throw new IllegalArgumentException(
+            "field %s has the aliases of two components, %s and %s"
+                .formatted(field.name(), names.get(otherIndex), names.get(index)));
       }
     }
     addFieldSteps(schema, indexesByPosition, naming);
@@ -52,7 +56,10 @@ final class ReaderCompiler {
     if (schema.getType() != Schema.Type.RECORD || !type.isRecord()) {
       ValueReader reader = AvroReaders.createReader(schema, JavaType.describeClass(type), naming);
       return (array, offset, length) -> {
-        var input = new AvroInput(array, offset, length);
+        AvroInput input =
+            schema.getType() == Schema.Type.BYTES
+                ? AvroInput.ofRawBytes(array, offset, length)
+                : new AvroInput(array, offset, length);
         return finishInput(input, requireNonNull(callReader(reader, input)));
       };
     }
@@ -113,15 +120,25 @@ final class ReaderCompiler {
     throw new MalformedRecordException(String.valueOf(exception.getMessage()));
   }
 
-  /** A later schema that has renamed the field has its former name as an alias. */
-  private static Schema.@Nullable Field findField(Schema schema, String name) {
-    Schema.Field field = schema.getField(name);
-    return field != null
-        ? field
-        : schema.getFields().stream()
-            .filter(each -> each.aliases().contains(name))
-            .findFirst()
-            .orElse(null);
+  /**
+   * A later schema that has renamed the field has its former name as an alias. A field whose name
+   * is among {@code componentNames} belongs to that component alone.
+   */
+  private static Schema.@Nullable Field findField(
+      Schema schema, String name, List<String> componentNames) {
+    if (schema.getField(name) instanceof Schema.Field field) {
+      return field;
+    }
+    List<Schema.Field> renamedFields =
+        schema.getFields().stream()
+            .filter(each -> each.aliases().contains(name) && !componentNames.contains(each.name()))
+            .toList();
+    if (renamedFields.size() > 1) {
+      throw new IllegalArgumentException(
+          "fields=%s all have alias=%s"
+              .formatted(renamedFields.stream().map(Schema.Field::name).toList(), name));
+    }
+    return renamedFields.isEmpty() ? null : renamedFields.getFirst();
   }
 
   private MethodHandle createDefault(RecordComponent component, String name) {

@@ -20,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +47,7 @@ public final class Protobuf {
         registry,
         SCHEMA_TYPE,
         schema -> {
-          FileDescriptorProto file = parseFile(schema);
-          int[] indexes =
-              findIndexes(file.getMessageTypeList(), file.getPackage(), typeName, List.of());
-          if (indexes == null) {
-            throw new IllegalArgumentException("it has no message type " + typeName);
-          }
+          int[] indexes = getIndexes(parseFile(schema), typeName);
           return (array, offset, length) -> {
             try {
               var input = CodedInputStream.newInstance(array, offset, length);
@@ -77,11 +71,12 @@ public final class Protobuf {
   public static <M extends Message, T> Encoder<T> createEncoder(
       SchemaRegistry registry, String subject, M prototype, Function<? super T, M> converter) {
     Descriptor type = prototype.getDescriptorForType();
-    byte[] indexes = encodeIndexes(type);
     return new RegistryEncoder<>(
         registry,
         subject,
         describeFile(type.getFile()),
+        type.getFullName(),
+        registered -> encodeIndexes(findRegisteredIndexes(registered, type)),
         (T value, ByteWriter output) -> {
           M message = converter.apply(value);
           if (!message.getDescriptorForType().getFullName().equals(type.getFullName())) {
@@ -89,7 +84,6 @@ public final class Protobuf {
                 "messageType=%s is not the registered %s"
                     .formatted(message.getDescriptorForType().getFullName(), type.getFullName()));
           }
-          output.writeBytes(indexes);
           output.writeBytes(message.toByteArray());
         });
   }
@@ -103,6 +97,40 @@ public final class Protobuf {
               "the schema registry has not returned a Protobuf schema in format=serialized",
               exception));
     }
+  }
+
+  /**
+   * A registry that normalizes a schema moves the entry types of its map fields, so only its own
+   * descriptor tells the indexes. One that returns only text can serve a type that follows none.
+   */
+  private static int[] findRegisteredIndexes(RegistrySchema registered, Descriptor type) {
+    try {
+      return getIndexes(parseFile(registered), type.getFullName());
+    } catch (UncheckedIOException exception) {
+      if (followsMapEntry(type)) {
+        throw new IllegalArgumentException(
+            "the indexes of messageType=%s, which follows a map field, are unknown: %s"
+                .formatted(type.getFullName(), exception.getMessage()),
+            exception);
+      }
+      return getIndexes(type.getFile().toProto(), type.getFullName());
+    }
+  }
+
+  private static boolean followsMapEntry(Descriptor type) {
+    Descriptor parent = type.getContainingType();
+    return parent != null
+        && (followsMapEntry(parent)
+            || parent.getNestedTypes().subList(0, type.getIndex()).stream()
+                .anyMatch(sibling -> sibling.getOptions().getMapEntry()));
+  }
+
+  private static int[] getIndexes(FileDescriptorProto file, String typeName) {
+    int[] indexes = findIndexes(file.getMessageTypeList(), file.getPackage(), typeName, List.of());
+    if (indexes == null) {
+      throw new IllegalArgumentException("the registered schema has no message type " + typeName);
+    }
+    return indexes;
   }
 
   /**
@@ -139,12 +167,7 @@ public final class Protobuf {
     return matches;
   }
 
-  private static byte[] encodeIndexes(Descriptor type) {
-    FileDescriptorProto file = type.getFile().toProto();
-    int[] indexes =
-        Objects.requireNonNull(
-            findIndexes(
-                file.getMessageTypeList(), file.getPackage(), type.getFullName(), List.of()));
+  private static byte[] encodeIndexes(int[] indexes) {
     if (indexes.length == 1 && indexes[0] == 0) {
       return new byte[1];
     }

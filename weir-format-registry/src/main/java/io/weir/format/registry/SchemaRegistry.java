@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +29,9 @@ public final class SchemaRegistry {
   private static final String PREFIX = "schema-registry.";
   private static final Set<String> SETTINGS =
       Set.of("url", "user-info", "auto-register", "invalid-ids");
+  private static final int SUBJECT_NOT_FOUND = 40401;
   private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final int NO_VERSION = 0;
   private static final int MAX_REFERENCE_DEPTH = 32;
   private static final Pattern ID_RANGE_PATTERN = Pattern.compile("(\\d{1,10})(?:-(\\d{1,10}))?");
 
@@ -108,11 +111,22 @@ public final class SchemaRegistry {
 
   /** Returns the id of {@code schema} in {@code subject}, and registers it if allowed. Blocks. */
   int fetchId(String subject, RegistrySchema schema) throws IOException {
-    byte[] body = createBody(schema, new HashMap<>());
+    var versionsBySubject = new HashMap<String, Integer>();
+    byte[] body = createBody(schema, versionsBySubject);
     String path = "/subjects/" + encodeSegment(subject);
-    return client
-        .sendRequest(registersSchemas ? path + "/versions" : path, body, IdBody.class)
-        .id();
+    try {
+      return client
+          .sendRequest(registersSchemas ? path + "/versions" : path, body, IdBody.class)
+          .id();
+    } catch (RegistryClient.RefusalException refusal) {
+      versionsBySubject.values().removeIf(version -> version != NO_VERSION);
+      throw versionsBySubject.isEmpty()
+          ? refusal
+          : new RegistryClient.RefusalException(
+              "%s. It also lacks the imported schemas of subjects=%s"
+                  .formatted(refusal.getMessage(), new TreeSet<>(versionsBySubject.keySet())),
+              refusal.errorCode);
+    }
   }
 
   /** Returns the name under which a job stores a result of {@link #fetchId}. */
@@ -133,13 +147,18 @@ public final class SchemaRegistry {
     if (fetched.get(path) instanceof RegistrySchema known) {
       return known;
     }
-    // Only Protobuf has this format, and other types ignore it.
-    SchemaBody body = client.sendRequest(path + "?format=serialized", null, SchemaBody.class);
+    SchemaBody body = client.sendRequest(path, null, SchemaBody.class);
+    // Some releases of Confluent's registry fail on this format for any other type.
+    if (Objects.equals(body.schemaType(), "PROTOBUF")) {
+      String query = (path.contains("?") ? "&" : "?") + "format=serialized";
+      body = client.sendRequest(path + query, null, SchemaBody.class);
+    }
     var references = new ArrayList<RegistrySchema.Reference>();
     for (ReferenceBody reference :
         Objects.requireNonNullElse(body.references(), List.<ReferenceBody>of())) {
+      // An id outlasts the soft deletion of its own subject, and of those that it refers to.
       String versionPath =
-          "/subjects/%s/versions/%d"
+          "/subjects/%s/versions/%d?deleted=true"
               .formatted(encodeSegment(reference.subject()), reference.version());
       references.add(
           new RegistrySchema.Reference(
@@ -159,20 +178,38 @@ public final class SchemaRegistry {
     for (RegistrySchema.Reference reference : schema.references()) {
       Integer version = versionsBySubject.get(reference.subject());
       if (version == null) {
-        byte[] body = createBody(reference.schema(), versionsBySubject);
-        String path = "/subjects/" + encodeSegment(reference.subject());
-        if (registersSchemas) {
-          var _ = client.sendRequest(path + "/versions", body, IdBody.class);
-        }
-        version = client.sendRequest(path, body, VersionBody.class).version();
+        version =
+            fetchVersion(reference.subject(), createBody(reference.schema(), versionsBySubject));
         versionsBySubject.put(reference.subject(), version);
       }
-      references.add(new ReferenceBody(reference.name(), reference.subject(), version));
+      if (version != NO_VERSION) {
+        references.add(new ReferenceBody(reference.name(), reference.subject(), version));
+      }
     }
     var output = new ByteWriter();
     Json.createEncoder(SchemaBody.class, JsonNaming.UNCHANGED)
         .encodeValue(new SchemaBody(schema.text(), schema.type(), references), output);
     return output.toByteArray();
+  }
+
+  /**
+   * Returns {@link #NO_VERSION} for a schema that is absent and may not be registered. It can be
+   * built into the registry, as {@code google/type/date.proto} is, and then has no reference.
+   */
+  private int fetchVersion(String subject, byte[] body) throws IOException {
+    String path = "/subjects/" + encodeSegment(subject);
+    if (registersSchemas) {
+      var _ = client.sendRequest(path + "/versions", body, IdBody.class);
+    }
+    try {
+      return client.sendRequest(path, body, VersionBody.class).version();
+    } catch (RegistryClient.RefusalException refusal) {
+      if (registersSchemas
+          || (refusal.errorCode != SUBJECT_NOT_FOUND && refusal.errorCode != SCHEMA_NOT_FOUND)) {
+        throw refusal;
+      }
+      return NO_VERSION;
+    }
   }
 
   private static IdRange parseIdRange(String text) {

@@ -129,7 +129,7 @@ record FieldDecoder(
   /** A number is malformed, since it has no unit. */
   private static Instant readInstant(JsonReader reader) throws MalformedRecordException {
     try {
-      return Instant.parse(reader.peekToken() == '"' ? reader.readString() : "");
+      return IsoTimes.parseInstant(reader.peekToken() == '"' ? reader.readString() : "");
     } catch (DateTimeParseException _) {
       throw reader.createError("expected a time with an offset, such as \"2027-01-04T09:00:00Z\",");
     }

@@ -1,12 +1,20 @@
 package io.weir.codec.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.temporal.ChronoUnit.HOURS;
+import static java.time.temporal.ChronoUnit.MILLIS;
+import static java.time.temporal.ChronoUnit.MINUTES;
+import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.MalformedRecordException;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +40,34 @@ final class JsonInstantTest {
   }
 
   @Test
+  void decodesEachFormOfATimeWithAnOffset() throws MalformedRecordException {
+    var random = new Random(2);
+    List<String> timePatterns = List.of("HH", "HH:mm", "HH:mm:ss", "HH:mm:ss.SSS", "HH:mm:ss,SSS");
+    List<String> offsetPatterns = List.of("X", "XX", "XXX", "x", "xx", "xxx");
+    for (int round = 0; round < 5000; round++) {
+      int precision = random.nextInt(timePatterns.size());
+      OffsetDateTime time =
+          Instant.ofEpochMilli(random.nextLong(-1L << 42, 1L << 43))
+              .atOffset(ZoneOffset.ofTotalSeconds(900 * random.nextInt(-8, 9) * random.nextInt(7)))
+              .truncatedTo(List.of(HOURS, MINUTES, SECONDS, MILLIS, MILLIS).get(precision));
+      String pattern =
+          "uuuu-MM-dd" + (random.nextBoolean() ? "'T'" : " ") + timePatterns.get(precision);
+      String text =
+          DateTimeFormatter.ofPattern(
+                  (random.nextBoolean() ? pattern : pattern.replaceAll("[-:]", ""))
+                      + offsetPatterns.get(random.nextInt(offsetPatterns.size())))
+              .format(time);
+      String zonedText = time.atZoneSameInstant(ZoneId.of("Europe/Helsinki")).toString();
+
+      for (String form : List.of(text, time.toString(), zonedText)) {
+        assertThat(decodeText("{\"time\":\"" + form + "\"}").time())
+            .as(form)
+            .isEqualTo(time.toInstant());
+      }
+    }
+  }
+
+  @Test
   void appliesAnOffset() throws MalformedRecordException {
     assertThat(decodeText("{\"time\": \"2027-01-04T09:00:00+01:00\"}").time())
         .hasToString("2027-01-04T08:00:00Z");
@@ -44,6 +80,13 @@ final class JsonInstantTest {
         "\"46391\"",
         "\"2027-01-04T09:00:00\"",
         "\"2027-02-30T00:00:00Z\"",
+        "\"2027-01-04T09:00\"",
+        "\"2027-01-04+01:00\"",
+        "\"2027-01-04T09:00.5Z\"",
+        "\"2027-01-04T09:60+01\"",
+        "\"2027-01-04T09:00+1\"",
+        "\"2027-01-04T09:00+2500\"",
+        "\"2027-01-04T09:00[Europe/Paris]\"",
         "null"
       })
   void rejectsAValueThatNamesNoInstant(String value) {

@@ -31,7 +31,11 @@ record TimeParser(DateTimeFormatter formatter) {
               .appendPattern("[uuuu-M-d][uuuu/M/d]")
               .optionalStart()
               .appendPattern("['T'][' ']")
-              .append(DateTimeFormatter.ISO_LOCAL_TIME)
+              .appendPattern("H:mm[:ss")
+              .optionalStart()
+              .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+              .optionalEnd()
+              .optionalEnd()
               .appendPattern("[' '][XXX][XX][X]['UTC']")
               .toFormatter(Locale.ROOT)
               .withResolverStyle(ResolverStyle.STRICT));

@@ -172,6 +172,17 @@ final class FaultSchedule {
     cluster.restartNode(nodeId, random.nextInt(500));
   }
 
+  void slowWorker() {
+    injectFault(Kind.SLOW_NODE, drawElement(cluster.workerIds));
+  }
+
+  /** Kills a worker for up to 100 ms. */
+  void restartWorker() {
+    String workerId = drawElement(cluster.workerIds);
+    history.add(Kind.KILL_WORKER + "(" + workerId + ", " + queue.getMillis() + ")");
+    killWorker(workerId, random.nextInt(100));
+  }
+
   /** Returns the spec of a random release of the job, with a random parallelism. */
   JobSpec drawRelease(JobSpec spec) {
     List<String> ids =

@@ -26,6 +26,7 @@ final class SeedRunner {
               "moves",
               "upgrade",
               "load",
+              "backpressure",
               "sink-matching" ->
               List.of();
           case "random" -> List.of(RandomJob::new, RandomJob::createWithDerivedVersions);
@@ -83,6 +84,11 @@ final class SeedRunner {
                 eventCount.addAndGet(
                     new Simulation(seed, directory, RegionJob::createWithCounters)
                         .runWithRollingUpgrade());
+              }
+              if (selection.isEmpty() || selection.equals("backpressure")) {
+                eventCount.addAndGet(
+                    new Simulation(seed, directory, CombiningJob::new).runWithBackpressure());
+                eventCount.addAndGet(new Simulation(seed, directory).runWithBackpressure());
               }
               if (selection.isEmpty() || selection.equals("load")) {
                 LoadScenario.checkSettling(seed);

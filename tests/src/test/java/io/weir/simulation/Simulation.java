@@ -195,6 +195,26 @@ final class Simulation {
         });
   }
 
+  /**
+   * Slows a worker, so that checkpoints find blocked channels, and restores many of them. Half of
+   * the seeds continue with all faults.
+   */
+  long runWithBackpressure() {
+    return runScenario(
+        () -> {
+          for (int count = 2 + queue.random.nextInt(8); count > 0; count--) {
+            faults.slowWorker();
+            queue.runUntil(100 + queue.random.nextInt(900), () -> false);
+            faults.restartWorker();
+          }
+          if (queue.random.nextBoolean()) {
+            runWithAllFaults();
+          } else {
+            finishJob();
+          }
+        });
+  }
+
   /** Runs a {@link RollingUpgrade} during all faults. */
   long runWithRollingUpgrade() {
     if (seed % 4 == 3) {

@@ -2,9 +2,11 @@ package io.weir.runtime.edge;
 
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.ChannelContext;
+import io.weir.runtime.channel.ChannelState;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.plan.PhysicalGraph;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
@@ -12,13 +14,15 @@ import java.util.function.IntFunction;
  *
  * @param channelMemoryBytes the task's heap for its channels
  * @param channelFactory takes the index of a target task
+ * @param unsentFrames those of the restored checkpoint, by target task
  */
 public record EdgeSetup(
     PhysicalGraph graph,
     int edgeIndex,
     OperatorContext context,
     long channelMemoryBytes,
-    IntFunction<ChannelContext> channelFactory) {
+    IntFunction<ChannelContext> channelFactory,
+    Map<Integer, ChannelState> unsentFrames) {
   PhysicalGraph.Edge getEdge() {
     return graph.getEdges().get(edgeIndex);
   }

@@ -113,6 +113,8 @@ public abstract class OutputEdge implements Consumer<Object> {
               context.withLink(links.computeIfAbsent(context.link(), BundlingLink::new)),
               (int) Math.min(maxBatchBytes, batchMemoryBytes));
     }
+    // These frames are older than all that a subclass or an operator restores and then writes.
+    setup.unsentFrames().forEach((targetTask, state) -> channels[targetTask].restoreState(state));
   }
 
   public static OutputEdge createEdge(EdgeSetup setup, ProgressSource progress) {

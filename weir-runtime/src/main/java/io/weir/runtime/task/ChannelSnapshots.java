@@ -1,5 +1,6 @@
 package io.weir.runtime.task;
 
+import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RepairException;
 import io.weir.runtime.channel.ChannelState;
@@ -9,7 +10,10 @@ import io.weir.state.Blob;
 import io.weir.state.SnapshotSections;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Writes and restores the channel state of a task. Channels are numbered in an order that the plan
@@ -66,6 +70,32 @@ final class ChannelSnapshots {
                 channel.position()));
       }
     }
+  }
+
+  /** Returns the stored unsent frames of the outgoing edge {@code edgeIndex}, by target task. */
+  static Map<Integer, ChannelState> readOutputStates(TaskSetup setup, int edgeIndex) {
+    int firstIndex =
+        IntStream.range(0, edgeIndex).map(index -> countBaseChannels(setup, index)).sum();
+    int endIndex = firstIndex + countBaseChannels(setup, edgeIndex);
+    var states = new TreeMap<Integer, ChannelState>();
+    restoreStates(
+        setup,
+        OUTPUTS,
+        (index, state) -> {
+          if (index >= firstIndex && index < endIndex) {
+            states.put(index - firstIndex, state);
+          }
+        });
+    return states;
+  }
+
+  /** Returns the number of the task's output channels on {@code edgeIndex} that the base has. */
+  private static int countBaseChannels(TaskSetup setup, int edgeIndex) {
+    JobPlan.Edge edge = setup.getPlan().edges().get(edgeIndex);
+    return edge.sourceVertex() == setup.vertexIndex()
+            && setup.context().deployment().findBaseEdge(edgeIndex) >= 0
+        ? setup.getPlan().vertices().get(edge.targetVertex()).parallelism()
+        : 0;
   }
 
   private static void checkNoTimeReset(TaskSetup setup) {

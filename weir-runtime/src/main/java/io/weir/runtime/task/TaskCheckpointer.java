@@ -82,15 +82,6 @@ final class TaskCheckpointer {
         setup,
         ChannelSnapshots.INPUTS,
         (index, state) -> gate.getChannels().get(index).restoreState(state));
-    List<OutputChannel> baseChannels =
-        chain.outputEdges.entrySet().stream()
-            .filter(edge -> setup.context().deployment().findBaseEdge(edge.getKey()) >= 0)
-            .flatMap(edge -> Arrays.stream(edge.getValue().channels))
-            .toList();
-    ChannelSnapshots.restoreStates(
-        setup,
-        ChannelSnapshots.OUTPUTS,
-        (index, state) -> baseChannels.get(index).restoreState(state));
   }
 
   /** Starts the checkpoint, unless an earlier marker has. */

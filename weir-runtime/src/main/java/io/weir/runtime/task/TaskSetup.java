@@ -43,7 +43,8 @@ public record TaskSetup(
         edgeIndex,
         context,
         channelMemoryBytes.getAsLong(),
-        targetTask -> createChannelContext(edgeIndex, context.getTaskIndex(), targetTask));
+        targetTask -> createChannelContext(edgeIndex, context.getTaskIndex(), targetTask),
+        ChannelSnapshots.readOutputStates(this, edgeIndex));
   }
 
   /** Returns the logs of the task's incoming and outgoing edges. */

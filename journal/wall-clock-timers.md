@@ -34,15 +34,32 @@ an outage of every key. Those graphs are refused.
 When a broker returns, its end offsets are true, and the producers still hold their records. The first version discarded a response that took more than 1 s, and paused for as long. It had three holes:
 an attempt that starts late in the outage sees a short request, a task that is paused or backpressured throughout sees none, and after a power loss of the whole site the first request is fast.
 
-So the observer measures the gap between two responses, and checkpoints store the last one's time. After a gap of more than 1 s it ignores requests for as long again, since a producer's exponential backoff is at most about the
-time that it has been failing. Only the user knows the producers' longest backoff, which is `weir.max-reconnect-ms`. Requests continue during a backlog; otherwise a constant lag would look like a series of outages.
+The second version inferred outages from the gaps between two answers alone: timers waited for as long again, and after more than 5 s for `weir.max-reconnect-ms`, the producers' longest backoff, which only the user knows.
+With three brokers and Kafka's defaults, a stopped broker's partitions had new leaders after 10 s, and a default Java producer delivered after its request timeout, at 31 s.
+That inference failed in both directions. A failover of 3 s and a stalled replication leave no long gap, and backpressure leaves gaps without an outage.
 
-That bound was wrong for a silent broker. With three brokers and Kafka's defaults, one was stopped with SIGSTOP. Its partitions had new leaders after 10 s, and the timers resumed after 20 s.
-A Java producer with default settings waited for the stopped broker until its request timeout, and delivered after 31 s, so all 20 meters of those partitions raised a false alarm.
-After a gap of more than 5 s, the marks therefore stay at its start for the whole `weir.max-reconnect-ms`. Doing so after every gap would delay alarms by 30 s for each pause of a worker, so a faster failover needs producers with a shorter timeout.
-Ignoring all requests for that time failed in the simulator: a job that restarted every 10 s never raised an alarm. Each such gap now expires by itself.
+Now probes have their own schedule, and `LogOutages` takes the log's own evidence:
 
-The price: a restart cannot be told from an outage of the log, so it delays alarms as one does. The age of an idle job's checkpoint counts as part of the gap.
+| between two answers | the marks stay at the first until |
+| --- | --- |
+| another leader epoch, or over 6 s without an answer | `weir.max-reconnect-ms` later. Earlier waits restart too, since producers may not have recovered from them. |
+| an error, or over 1 s without an answer. Kafka's reader answers only once the high watermark has reached the end offset. | `weir.max-reconnect-ms` later |
+| over 6 s that the task has not observed | the same |
+| 1 to 6 s that it has not observed, with the same leader epoch | as long again |
+
+| option | result |
+| --- | --- |
+| Every outage restarts all waits | In the simulator, a job that restarted every 10 s never raised an alarm. Nor would one whose connection is reset as often. |
+| Every unobserved second gets the whole wait | Each recovery of 1 s would delay alarms by 30 s. |
+| An unchanged epoch excuses any unobserved time | A cut of the whole site's network changes no epoch. |
+| The age of an idle job's checkpoint is excused | An outage that prevents commits would be too. So a source requests a checkpoint each second instead. |
+
+An outage of up to 6 s that changes no leader, while the job is down too, leaves no trace. It gets only its own length.
+
+## Clocks
+
+A timer computed on a worker whose clock is behind was due that much earlier by the marks, and so fired during an outage. `getWallClockTime()` now returns the later of the worker's and the leader's time, and no mark is ahead of the leader's.
+Translating the marks into the worker's time would keep alarms punctual under skew, but fails for timers that move to another worker or outlast a correction of the clock.
 
 ## What a shared source lacked
 

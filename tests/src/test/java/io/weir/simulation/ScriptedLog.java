@@ -4,6 +4,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.InvalidPositionException;
 import io.weir.api.connector.InvalidPositionException.Reason;
 import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -29,6 +30,12 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
   record Item(int id, int partition, long timestamp) {}
 
   boolean reachable = true;
+
+  /** If "", probes have neither an epoch nor retries, as those of a reader's default method. */
+  String leaderEpoch = "";
+
+  /** A probe that spans an increment, or follows it, has been retried. */
+  int errorCount;
 
   /** The requests of all readers for the partition count. */
   int requestCount;
@@ -238,6 +245,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     private final Map<Integer, String> identities = new TreeMap<>();
     private final Map<Integer, String> startIdentities = new TreeMap<>();
     private final List<CompletableFuture<?>> responses = new ArrayList<>();
+    private int reportedErrorCount = errorCount;
     private boolean closed;
 
     Reader(Runnable wakeUp) {
@@ -276,6 +284,20 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
       return knowsEndOffsets
           ? CompletableFuture.completedFuture(query.get())
           : respondLater(query, createResponse());
+    }
+
+    @Override
+    public CompletableFuture<PartitionProbe> probePartition(int partition) {
+      if (leaderEpoch.isEmpty()) {
+        return SourceReader.super.probePartition(partition);
+      }
+      return fetchEndOffset(partition)
+          .thenApply(
+              offset -> {
+                boolean hasRetried = errorCount > reportedErrorCount;
+                reportedErrorCount = errorCount;
+                return new PartitionProbe(offset, leaderEpoch, hasRetried);
+              });
     }
 
     @Override

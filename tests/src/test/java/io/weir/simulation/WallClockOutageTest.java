@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.AsyncOptions;
 import io.weir.api.DataStream;
 import io.weir.api.Graph;
 import io.weir.api.Job;
@@ -14,8 +15,10 @@ import io.weir.protocol.job.Placement;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.store.MemoryStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("simulation")
 final class WallClockOutageTest {
   private static final int TIMEOUT_MILLIS = 3000;
+  private static final int MAX_RECONNECT_MILLIS = 30_000;
   private static final ValueSpec<Long> DEADLINE = new ValueSpec<>("deadline", Long.class);
 
   @TempDir Path directory;
@@ -41,6 +45,15 @@ final class WallClockOutageTest {
 
   /** If false, a deadline derives from its item's timestamp. */
   private boolean readsClock;
+
+  /** If true, one call at a time precedes the function, and few items fill a channel. */
+  private boolean hasSlowService;
+
+  private int callMillis = 1;
+  private int timeoutMillis = TIMEOUT_MILLIS;
+  private String leaderEpoch = "";
+
+  record PaddedItem(Item item, String padding) {}
 
   @SeededTest(seedCount = 4)
   void raisesAnAlarmSoonAfterABlackoutOfOnePartitionOrOfAll(long seed) {
@@ -109,13 +122,76 @@ final class WallClockOutageTest {
   }
 
   @SeededTest(seedCount = 2)
-  void delaysAnAlarmBrieflyAfterAShortOutage(long seed) {
+  void delaysAnAlarmByTheReconnectTimeAfterAShortOutage(long seed) {
     startJob(seed);
     log.reachable = false;
     writeItems(0, 2000);
     log.reachable = true;
+    writeItems(1, MAX_RECONNECT_MILLIS - 500);
     alarms.addLine("1/silent", "1", 0);
-    writeItems(1, 2 * TIMEOUT_MILLIS);
+    writeItems(1, 2000);
+
+    assertThat(alarms.isComplete()).isTrue();
+  }
+
+  /** Failovers follow each other before the producers have returned. */
+  @SeededTest(seedCount = 16)
+  void raisesNoAlarmIfProducersReturnWithinTheReconnectTime(long seed) {
+    leaderEpoch = "0";
+    startJob(seed);
+    Random random = queue.random;
+    switch ((int) (seed / 2 % 4)) {
+      case 0 -> log.errorCount++;
+      case 1 -> log.leaderEpoch += "'";
+      case 2 -> {
+        log.reachable = false;
+        writeItems(0, 1500 + random.nextInt(8000));
+        log.reachable = true;
+      }
+      default -> {
+        cluster.workerIds.forEach(id -> cluster.restartNode(id, 100 + random.nextInt(1000)));
+        log.leaderEpoch += "'";
+      }
+    }
+    for (int count = random.nextInt(3); count > 0; count--) {
+      writeItems(0, random.nextInt(MAX_RECONNECT_MILLIS - 1000));
+      log.leaderEpoch += "'";
+    }
+    writeItems(0, MAX_RECONNECT_MILLIS - 500 - random.nextInt(10_000));
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  @SeededTest(seedCount = 4)
+  void delaysAnAlarmBrieflyAfterTheRecoveryOfAQuietJob(long seed) {
+    leaderEpoch = "0";
+    timeoutMillis = 25_000;
+    startJob(seed);
+    writeItems(0, 20_000);
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 500));
+    alarms.addLine("0/silent", "0", 0);
+    alarms.addLine("1/silent", "1", 0);
+    writeItems(0, 10_000);
+
+    assertThat(alarms.isComplete()).isTrue();
+  }
+
+  /** Partition 2 stays empty, and the source stays a minute behind partition 0. */
+  @SeededTest(seedCount = 2)
+  void raisesAnAlarmUnderConstantBackpressure(long seed) {
+    leaderEpoch = "0";
+    graphSettings = graph -> graph.setParallelism("input", 1);
+    hasSlowService = true;
+    startJob(2 * seed);
+    log.addPartition();
+    writeItems(2, 1000);
+    callMillis = 2000;
+    IntStream.range(0, 30).forEach(_ -> log.appendItem(0));
+    alarms.addLine("1/silent", "1", 0);
+    for (int count = 0; count < 38; count++) {
+      log.appendItem(0);
+      writeItems(0, callMillis);
+    }
 
     assertThat(alarms.isComplete()).isTrue();
   }
@@ -163,6 +239,10 @@ final class WallClockOutageTest {
     cluster.workerIds.stream()
         .filter(id -> !id.equals(sourceWorkerId))
         .forEach(id -> cluster.nodes.get(id).clockOffsetMillis = -2 * TIMEOUT_MILLIS);
+    writeItems(2, 4 * TIMEOUT_MILLIS);
+    log.reachable = false;
+    writeItems(0, 10_000);
+    log.reachable = true;
 
     requireOnlyAlarmOfPartition1();
   }
@@ -213,6 +293,7 @@ final class WallClockOutageTest {
   private void startJob(long seed) {
     queue = new EventQueue(seed);
     log = new ScriptedLog(queue);
+    log.leaderEpoch = leaderEpoch;
     log.addPartition();
     log.addPartition();
     alarms = new ExpectedOutput(queue, "alarms");
@@ -258,7 +339,7 @@ final class WallClockOutageTest {
 
     private void addOperators(Graph graph, SimulatedSink alarmTarget, SimulatedSink otherTarget) {
       DataStream<Item> items = graph.readFrom("input", log);
-      items
+      (hasSlowService ? addSlowService(items) : items)
           .keyBy(Integer.class, Item::partition)
           .process("detect", String.class, new Detector(), DEADLINE)
           .writeTo("alarms", alarmTarget);
@@ -270,11 +351,26 @@ final class WallClockOutageTest {
     }
   }
 
+  private DataStream<Item> addSlowService(DataStream<Item> items) {
+    return items
+        .map(PaddedItem.class, item -> new PaddedItem(item, "x".repeat(20_000)))
+        .keyBy(Integer.class, padded -> padded.item().partition())
+        .mapAsync(
+            "call",
+            Item.class,
+            (padded, _) -> {
+              var result = new CompletableFuture<Item>();
+              queue.scheduleAfterMillis(callMillis, () -> result.complete(padded.item()));
+              return result;
+            },
+            AsyncOptions.of(1, Duration.ofSeconds(10)));
+  }
+
   private final class Detector implements ProcessFunction<Integer, Item, String> {
     @Override
     public void processRecord(Item item, ProcessContext<Integer, String> context) {
       long deadlineMillis =
-          (readsClock ? context.getWallClockTime() : item.timestamp()) + TIMEOUT_MILLIS;
+          (readsClock ? context.getWallClockTime() : item.timestamp()) + timeoutMillis;
       context.deleteWallClockTimer(context.getState(DEADLINE).getOrDefault(deadlineMillis));
       context.registerWallClockTimer(deadlineMillis);
       context.getState(DEADLINE).set(deadlineMillis);

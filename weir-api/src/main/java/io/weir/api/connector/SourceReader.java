@@ -69,6 +69,19 @@ public interface SourceReader<T> extends AutoCloseable {
   }
 
   /**
+   * Like {@link #fetchEndOffset}, with the signs of an outage, after which wall-clock timers wait
+   * for the producers. It completes without a poll, once the log has confirmed the records before
+   * the end offset to their producers.
+   */
+  default CompletableFuture<PartitionProbe> probePartition(int partition) {
+    return fetchEndOffset(partition)
+        .thenApply(
+            offset ->
+                new PartitionProbe(
+                    offset == 0 ? PartitionProbe.UNKNOWN_OFFSET : offset, "", false));
+  }
+
+  /**
    * Requests a partition count that includes every partition that was added before this call. The
    * watermark waits for it. Retries and rate are as for {@link #fetchEndOffset}.
    *

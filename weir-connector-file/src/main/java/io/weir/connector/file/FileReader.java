@@ -2,6 +2,7 @@ package io.weir.connector.file;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import java.io.IOException;
@@ -89,6 +90,11 @@ final class FileReader<T extends Record> implements SourceReader<T> {
       // The next poll reports the error.
       return CompletableFuture.completedFuture(Long.MAX_VALUE);
     }
+  }
+
+  @Override
+  public CompletableFuture<PartitionProbe> probePartition(int partition) {
+    return fetchEndOffset(partition).thenApply(offset -> new PartitionProbe(offset, "", false));
   }
 
   @Override

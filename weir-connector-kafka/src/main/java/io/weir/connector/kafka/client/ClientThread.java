@@ -4,6 +4,7 @@ import io.weir.api.io.Backoff;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.CorruptRecordException;
@@ -32,6 +33,7 @@ public final class ClientThread {
   private final Consumer<RuntimeException> failureHandler;
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile @Nullable BrokerClient activeClient;
+  private final AtomicLong totalFailureCount = new AtomicLong();
   private volatile boolean stopped;
   private volatile String stallCause = "";
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
@@ -88,6 +90,11 @@ public final class ClientThread {
     return stallCause;
   }
 
+  /** Returns the number of transient errors so far. */
+  long getFailureCount() {
+    return totalFailureCount.get();
+  }
+
   /** The session passes "" once the work that has failed succeeds, or is no longer needed. */
   public void setStallCause(String cause) {
     stallCause = cause;
@@ -95,6 +102,7 @@ public final class ClientThread {
 
   /** Only the session's thread calls it. */
   public void reportFailure(Exception exception) {
+    totalFailureCount.incrementAndGet();
     stallCause = String.valueOf(exception.getMessage());
     long nowNanos = System.nanoTime();
     if (nowNanos - lastWarningNanos >= WARNING_INTERVAL_NANOS) {

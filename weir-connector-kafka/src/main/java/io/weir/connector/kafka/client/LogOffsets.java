@@ -93,6 +93,16 @@ public final class LogOffsets {
         () -> ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED));
   }
 
+  /** Returns the offsets before which all in-sync replicas have the records. */
+  public static Map<Integer, Long> fetchHighWatermarks(
+      BrokerClient client, TopicLayout layout, Set<Integer> partitions) throws IOException {
+    return fetchLatestOffsets(
+        client,
+        layout,
+        partitions,
+        () -> ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED));
+  }
+
   /** Unlike a consumer's latest offsets, these include the records that are not replicated yet. */
   public static Map<Integer, Long> fetchLogEndOffsets(
       BrokerClient client, TopicLayout layout, Set<Integer> partitions) throws IOException {

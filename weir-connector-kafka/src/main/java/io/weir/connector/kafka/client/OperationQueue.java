@@ -58,6 +58,11 @@ public final class OperationQueue<I, R> {
         : thread.getStallCause();
   }
 
+  /** Returns the number of transient errors so far. */
+  public long getFailureCount() {
+    return thread.getFailureCount();
+  }
+
   public void close() {
     thread.requestStop();
     failOperations(new IllegalStateException("the log of topic=" + topic + " is closed"));

@@ -2,6 +2,7 @@ package io.weir.connector.kafka.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.io.Decoder;
@@ -95,6 +96,11 @@ public final class KafkaReader<T> implements SourceReader<T> {
   @Override
   public CompletableFuture<Long> fetchEndOffset(int partition) {
     return monitor.fetchEndOffset(partition);
+  }
+
+  @Override
+  public CompletableFuture<PartitionProbe> probePartition(int partition) {
+    return monitor.probePartition(partition);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.weir.connector.kafka.source;
 
+import io.weir.api.connector.PartitionProbe;
+import io.weir.api.io.Backoff;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.ClientSettings;
 import io.weir.connector.kafka.client.LogOffsets;
@@ -8,6 +10,7 @@ import io.weir.connector.kafka.client.OperationQueue.Operation;
 import io.weir.connector.kafka.client.TopicDefinition;
 import io.weir.connector.kafka.client.TopicLayout;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -26,11 +30,18 @@ import org.apache.kafka.common.requests.MetadataResponse;
 public final class TopicMonitor {
   private static final long PARTITION_COUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long END_OFFSET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Backoff REPLICATION_BACKOFF = new Backoff(5, 100);
+
+  /** Completes the operations whose partitions are in {@code endOffsets}. */
+  private interface EndOffsetHandler {
+    void handleOffsets(TopicLayout layout, Map<Integer, Long> endOffsets) throws IOException;
+  }
 
   private final String topic;
   private final PartitionCounts countFetcher;
   private final OperationQueue<String, Integer> partitionCounts;
   private final OperationQueue<Integer, Long> endOffsets;
+  private final OperationQueue<Integer, PartitionProbe> probes;
 
   public TopicMonitor(ClientSettings settings, String topic) {
     this.topic = topic;
@@ -47,6 +58,12 @@ public final class TopicMonitor {
             "end-offsets",
             topic,
             (client, _, operations) -> completeEndOffsets(client, operations));
+    probes =
+        new OperationQueue<>(
+            settings,
+            "probes",
+            topic,
+            (client, _, operations) -> completeProbes(client, operations));
   }
 
   CompletableFuture<Integer> fetchPartitionCount() {
@@ -57,14 +74,30 @@ public final class TopicMonitor {
     return endOffsets.submitOperation(partition);
   }
 
+  CompletableFuture<PartitionProbe> probePartition(int partition) {
+    long failureCount = probes.getFailureCount();
+    return probes
+        .submitOperation(partition)
+        .thenApply(
+            probe ->
+                new PartitionProbe(
+                    probe.endOffset(),
+                    probe.leaderEpoch(),
+                    probes.getFailureCount() > failureCount));
+  }
+
   String getStallCause() {
-    String cause = partitionCounts.getStallCause();
-    return cause.isEmpty() ? endOffsets.getStallCause() : cause;
+    return Stream.of(partitionCounts, endOffsets, probes)
+        .map(OperationQueue::getStallCause)
+        .filter(cause -> !cause.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   void close() {
     partitionCounts.close();
     endOffsets.close();
+    probes.close();
   }
 
   private void completePartitionCounts(
@@ -76,19 +109,62 @@ public final class TopicMonitor {
 
   private void completeEndOffsets(BrokerClient client, List<Operation<Integer, Long>> operations)
       throws IOException {
+    fetchEndOffsets(
+        client,
+        operations,
+        (_, offsets) -> {
+          for (Operation<Integer, Long> operation : operations) {
+            if (offsets.get(operation.input()) instanceof Long offset) {
+              operation.result().complete(offset);
+            }
+          }
+        });
+  }
+
+  /** Producers wait for the replication of their records, and hold the later ones meanwhile. */
+  private void completeProbes(
+      BrokerClient client, List<Operation<Integer, PartitionProbe>> operations) throws IOException {
+    fetchEndOffsets(
+        client,
+        operations,
+        (layout, offsets) -> {
+          var unreplicated = new HashMap<>(offsets);
+          for (int count = 0; !unreplicated.isEmpty(); count++) {
+            if (operations.stream().allMatch(operation -> operation.result().isDone())) {
+              // The reader is closed.
+              return;
+            }
+            if (count > 0) {
+              LockSupport.parkNanos(
+                  TimeUnit.MILLISECONDS.toNanos(REPLICATION_BACKOFF.computeDelayMillis(count - 1)));
+            }
+            Map<Integer, Long> highWatermarks =
+                LogOffsets.fetchHighWatermarks(client, layout, unreplicated.keySet());
+            unreplicated
+                .entrySet()
+                .removeIf(end -> highWatermarks.getOrDefault(end.getKey(), -1L) >= end.getValue());
+            for (Operation<Integer, PartitionProbe> operation : operations) {
+              int partition = operation.input();
+              if (offsets.get(partition) instanceof Long offset
+                  && !unreplicated.containsKey(partition)) {
+                String epoch = layout.topicId() + "/" + layout.leaderEpochs().get(partition);
+                operation.result().complete(new PartitionProbe(offset, epoch, false));
+              }
+            }
+          }
+        });
+  }
+
+  private <R> void fetchEndOffsets(
+      BrokerClient client, List<Operation<Integer, R>> operations, EndOffsetHandler handler)
+      throws IOException {
     Set<Integer> partitions =
         operations.stream().map(Operation::input).collect(Collectors.toCollection(HashSet::new));
     MetadataResponse metadata = client.fetchConfirmedMetadata(topic, partitions, 1);
     TopicLayout layout = TopicLayout.parseResponse(metadata, topic);
     Set<Integer> unwritable = findUnwritablePartitions(client, metadata, partitions);
     partitions.removeAll(unwritable);
-    Map<Integer, Long> offsets = LogOffsets.fetchLogEndOffsets(client, layout, partitions);
-    for (Operation<Integer, Long> operation : operations) {
-      Long offset = offsets.get(operation.input());
-      if (offset != null) {
-        operation.result().complete(offset);
-      }
-    }
+    handler.handleOffsets(layout, LogOffsets.fetchLogEndOffsets(client, layout, partitions));
     LockSupport.parkNanos(END_OFFSET_INTERVAL_NANOS);
     if (!unwritable.isEmpty()) {
       throw new IOException(

@@ -4,6 +4,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.ClockMark;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.PendingMarks;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.keyed.KeyedStore;
@@ -29,8 +30,8 @@ final class WallClockTimers {
   private final Scheduler scheduler;
   private final Supplier<Frontier> unprocessedInput;
 
-  /** A busy function is always behind the latest mark, so it first waits for this one. */
-  private @Nullable ClockMark awaitedMark;
+  /** A busy function is always behind the latest mark, so it first waits for these. */
+  private final PendingMarks<ClockMark> awaitedMarks = new PendingMarks<>(ClockMark::epochMillis);
 
   private boolean awaitsMark;
   private long nextCheckNanos;
@@ -43,7 +44,7 @@ final class WallClockTimers {
     this.scheduler = context.scheduler();
     this.unprocessedInput = unprocessedInput;
     // A clock that was ahead must not leave a watermark behind.
-    queue = new TimerQueue(context, store, PREFIX, Times.addMillis(scheduler.getEpochMillis(), 1));
+    queue = new TimerQueue(context, store, PREFIX, Times.addMillis(readClock(), 1));
     nextCheckNanos = scheduler.getNanoTime();
     wakeUpNanos = nextCheckNanos;
     snapshotNanos = nextCheckNanos;
@@ -54,9 +55,9 @@ final class WallClockTimers {
     TimerQueue.dropTimers(context, store, PREFIX);
   }
 
-  /** Returns the worker's time, but none before that of a timer that has fired. */
+  /** Returns the present time, but none before that of a timer that has fired. */
   long getTime() {
-    return Math.max(scheduler.getEpochMillis(), Times.subtractMillis(queue.getWatermark(), 1));
+    return Math.max(readClock(), Times.subtractMillis(queue.getWatermark(), 1));
   }
 
   /** Fires a part of the due timers, and returns true if there were any. */
@@ -83,6 +84,16 @@ final class WallClockTimers {
     queue.writeSnapshot(snapshot);
   }
 
+  /**
+   * No mark is ahead of the leader's clock, so a timer that derives from this time waits for its
+   * whole duration, also on a worker whose clock is behind.
+   */
+  private long readClock() {
+    long leaderMillis = context.leaderEpochMillis().getAsLong();
+    long workerMillis = scheduler.getEpochMillis();
+    return leaderMillis == Long.MAX_VALUE ? workerMillis : Math.max(workerMillis, leaderMillis);
+  }
+
   private void advanceWatermark() {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - wakeUpNanos >= 0) {
@@ -96,14 +107,19 @@ final class WallClockTimers {
       return;
     }
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-    awaitsMark = queue.getFirstTime() <= scheduler.getEpochMillis();
+    awaitsMark = queue.getFirstTime() <= readClock();
     if (awaitsMark) {
       Frontier frontier = unprocessedInput.get();
       ClockMark latest = frontier.getClockMark();
       if (applyMark(latest, frontier)) {
-        awaitedMark = null;
-      } else if (awaitedMark == null || applyMark(awaitedMark, frontier)) {
-        awaitedMark = latest;
+        awaitedMarks.clearMarks();
+      } else {
+        while (applyMark(awaitedMarks.getOldestMark(), frontier)) {
+          awaitedMarks.removeOldestMark();
+        }
+        if (latest != null) {
+          awaitedMarks.addMark(latest);
+        }
       }
       awaitsMark = !queue.hasDueTimers();
     }
@@ -116,14 +132,13 @@ final class WallClockTimers {
     }
     // The end of the input is no silence.
     if (mark.epochMillis() != Times.END) {
-      // The function has computed its timers from this worker's clock, which can be behind.
-      queue.advanceWatermark(Math.min(mark.epochMillis(), scheduler.getEpochMillis()) + 1);
+      queue.advanceWatermark(Math.min(mark.epochMillis(), readClock()) + 1);
     }
     return true;
   }
 
   private long computeWakeUpDelayNanos() {
-    long nowMillis = scheduler.getEpochMillis();
+    long nowMillis = readClock();
     long delayMillis =
         Math.clamp(
                 queue.getFirstTime(),

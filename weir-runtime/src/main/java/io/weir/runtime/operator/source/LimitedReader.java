@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -178,6 +179,15 @@ final class LimitedReader implements SourceReader<Object> {
             closedPartitions.contains(partition) || isFinished(partition)
                 ? CompletableFuture.completedFuture(Long.MAX_VALUE)
                 : current.fetchEndOffset(partition));
+  }
+
+  @Override
+  public CompletableFuture<PartitionProbe> probePartition(int partition) {
+    return sendRequest(
+        current ->
+            closedPartitions.contains(partition) || isFinished(partition)
+                ? CompletableFuture.completedFuture(new PartitionProbe(Long.MAX_VALUE, "", false))
+                : current.probePartition(partition));
   }
 
   @Override

@@ -148,6 +148,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
             reader,
             partitions,
             eventTime.fixedPartitions() ? null : this::updatePartitionCount);
+    if (readsInput) {
+      wallClock.startProbes();
+    }
     return wallClock;
   }
 
@@ -280,6 +283,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public boolean needsSnapshot() {
     return partitionAwaitsSnapshot
+        || (wallClock != null && wallClock.needsSnapshot())
         || (shared != null && shared.needsSnapshot())
         || (sequential != null && sequential.needsSnapshot())
         || alignment.needsLimits(time);
@@ -488,7 +492,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (time == Times.END) {
       observer.finishLog();
     } else {
-      observer.observeLog(!hasMore && getMaxLogTime() <= leadLimit);
+      observer.advanceTime(!hasMore && getMaxLogTime() <= leadLimit);
     }
   }
 

@@ -1,15 +1,16 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.SourceReader;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.ClockMark;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.PendingMarks;
 import io.weir.runtime.record.Times;
-import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,31 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the wall-clock time up to which a source task has emitted all records of its partitions:
- * that of a request whose end offsets it has reached. See journal/wall-clock-timers.md.
+ * that of a probe whose end offsets it has reached. The probes have their own schedule, so they
+ * continue while the task does not poll. See journal/wall-clock-timers.md.
  */
 public final class WallClockObserver {
-  private static final String SECTION = "wall-clock";
-
   /**
    * From an answer to the next probe. An earlier one would age in the rate limit of Kafka's reader.
    */
-  private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(110);
-
-  /**
-   * A longer gap can be the failover of a silent broker, which takes Kafka 7 to 9 s by default.
-   * Producers then wait for that broker until their request timeout, however short the gap was. So
-   * the marks stay at the gap's start for {@code maxReconnectMillis} after its end.
-   */
-  private static final long MIN_FAILOVER_MILLIS = 5000;
+  private static final long REQUEST_INTERVAL_MILLIS = 110;
 
   /** The status names a longer delay of the timers. */
-  private static final long STALL_MILLIS = 2 * MIN_FAILOVER_MILLIS;
-
-  /** The stored form. */
-  record State(long responseMillis, long resumeMillis, List<Gap> failovers) {}
-
-  /** The time between two answers of the log. */
-  record Gap(long startMillis, long endMillis) {}
+  private static final long STALL_MILLIS = 10_000;
 
   /** A partition whose position precedes the end offset of a probe. */
   private record Wait(int partition, long offset, long endOffset) {}
@@ -51,18 +38,17 @@ public final class WallClockObserver {
   /**
    * The requests of one time.
    *
-   * @param drained true if the preceding poll had left no record
-   * @param endOffsets one for each of the task's partitions at that time
+   * @param partitionCount null if that of an earlier probe was still unanswered
+   * @param answers one for each of the task's partitions at that time
    */
   private record Probe(
       long epochMillis,
-      boolean drained,
-      CompletableFuture<Integer> partitionCount,
-      List<CompletableFuture<Long>> endOffsets) {
-    Probe limitTime(long maxMillis) {
-      return new Probe(Math.min(epochMillis, maxMillis), drained, partitionCount, endOffsets);
-    }
-  }
+      @Nullable CompletableFuture<Integer> partitionCount,
+      List<CompletableFuture<PartitionProbe>> answers) {}
+
+  /** All records of {@code epochMillis} precede {@code endOffsets}, unless partitions are new. */
+  private record LogEnd(
+      long epochMillis, CompletableFuture<Integer> partitionCount, List<Long> endOffsets) {}
 
   private final OperatorContext context;
   private final Scheduler scheduler;
@@ -70,10 +56,20 @@ public final class WallClockObserver {
   private final List<SourcePartition> partitions;
   private final @Nullable IntConsumer partitionCountListener;
   private final long maxReconnectMillis;
+  private final LogOutages outages;
+  private final PendingMarks<LogEnd> unreached = new PendingMarks<>(LogEnd::epochMillis);
+  private CompletableFuture<Integer> lastPartitionCount = CompletableFuture.completedFuture(0);
+
+  /** The count that {@link #partitionCountListener} gets after the next poll, or 0. */
+  private int answeredPartitionCount;
+
   private @Nullable Probe unanswered;
 
-  /** An answered probe whose end offsets the task has not reached. */
-  private @Nullable Probe unreached;
+  /** The age of {@link #unanswered}, without the time for which this task was paused. */
+  private long answerWaitMillis;
+
+  /** False until the first answer, which also waits for new connections. */
+  private boolean isConnected;
 
   /** Has been the same in all polls since {@link #waitStartNanos}, and none has left a record. */
   private @Nullable Wait pendingWait;
@@ -81,19 +77,6 @@ public final class WallClockObserver {
   private long waitStartNanos;
   private @Nullable ClockMark mark;
   private long reachedMillis = Times.UNKNOWN;
-  private long nextRequestNanos;
-
-  /** When the log last answered a probe. */
-  private long responseMillis;
-
-  /** An earlier probe can lack the records that producers have held during an outage. */
-  private long resumeMillis = Times.UNKNOWN;
-
-  /** The long gaps after which producers can still hold records. */
-  private final List<Gap> failovers = new ArrayList<>();
-
-  /** The time up to which producers have delivered their records. */
-  private long deliveredMillis;
 
   /** {@code partitionCountListener} adds to {@code partitions}, and is null if those are fixed. */
   WallClockObserver(
@@ -108,18 +91,12 @@ public final class WallClockObserver {
     this.partitionCountListener = partitionCountListener;
     maxReconnectMillis =
         RuntimeParameters.readMaxReconnectMillis(context.deployment().job().parameters());
-    nextRequestNanos = scheduler.getNanoTime();
-    responseMillis = scheduler.getEpochMillis();
-    for (RestoredState.Section<State> section :
-        context.restored().readSections(SECTION, State.class)) {
-      responseMillis = Math.min(responseMillis, section.value().responseMillis());
-      resumeMillis = Math.max(resumeMillis, section.value().resumeMillis());
-      // Each task of a rescaling restores the gaps of all.
-      section.value().failovers().stream()
-          .filter(gap -> !failovers.contains(gap))
-          .forEachOrdered(failovers::add);
-    }
-    deliveredMillis = responseMillis;
+    outages =
+        new LogOutages(
+            context.restored(),
+            partitions.stream().map(partition -> partition.index).toList(),
+            scheduler.getEpochMillis(),
+            maxReconnectMillis);
   }
 
   /** Returns true if no frontier has the latest time yet. */
@@ -135,21 +112,26 @@ public final class WallClockObserver {
     frontier.setClockMark(mark);
   }
 
+  void startProbes() {
+    context.taskExecutor().execute(this::sendProbe);
+  }
+
   /** Call it after each poll. {@code drained} is true if that has left no record. */
-  void observeLog(boolean drained) {
-    if (unanswered == null && scheduler.getNanoTime() - nextRequestNanos >= 0) {
-      unanswered = sendProbe(drained);
+  void advanceTime(boolean drained) {
+    if (partitionCountListener != null && answeredPartitionCount > 0) {
+      partitionCountListener.accept(answeredPartitionCount);
+      answeredPartitionCount = 0;
     }
-    if (unanswered != null && isAnswered(unanswered)) {
-      handleAnswers(unanswered);
-      unanswered = null;
-      nextRequestNanos = scheduler.getNanoTime() + REQUEST_INTERVAL_NANOS;
-      scheduler.scheduleAction(REQUEST_INTERVAL_NANOS, context.wakeUp());
-    }
-    Wait current = unreached == null ? null : findWait(unreached);
-    if (unreached != null && current == null) {
-      reachedMillis = unreached.epochMillis();
-      unreached = null;
+    Wait current = null;
+    while (unreached.getOldestMark() instanceof LogEnd end && end.partitionCount().isDone()) {
+      if (hasAllPartitions(end)) {
+        current = findWait(end);
+        if (current != null || (!drained && hasUnknownOffset(end))) {
+          break;
+        }
+        reachedMillis = end.epochMillis();
+      }
+      unreached.removeOldestMark();
     }
     if (!drained || current == null) {
       pendingWait = null;
@@ -159,7 +141,7 @@ public final class WallClockObserver {
     }
   }
 
-  /** Returns null unless an unreadable end of the log or gaps in its answers delay the timers. */
+  /** Returns null unless an unreadable end of the log or its outages delay the timers. */
   @Nullable String getStallCause() {
     if (reachedMillis == Times.END) {
       return null;
@@ -169,8 +151,15 @@ public final class WallClockObserver {
       return "wall-clock timers wait for the records of partition=%d from offset=%d to endOffset=%d, as for a last line without a line break, an open transaction or an unconfirmed time jump"
           .formatted(pendingWait.partition(), pendingWait.offset(), pendingWait.endOffset());
     }
-    return responseMillis - deliveredMillis > STALL_MILLIS
-        ? "wall-clock timers wait for producers after a gap in the log's answers, for up to %s=%d"
+    if (unanswered != null && answerWaitMillis > STALL_MILLIS) {
+      return "wall-clock timers wait for partitions=%s, which do not answer or do not replicate their records"
+          .formatted(
+              streamUnansweredIndexes(unanswered)
+                  .mapToObj(index -> partitions.get(index).index)
+                  .toList());
+    }
+    return outages.hasGapOlderThan(STALL_MILLIS)
+        ? "wall-clock timers wait for producers after an outage of the log or the job, for up to %s=%d"
             .formatted(RuntimeParameters.MAX_RECONNECT, maxReconnectMillis)
         : null;
   }
@@ -179,85 +168,130 @@ public final class WallClockObserver {
     reachedMillis = Times.END;
   }
 
+  boolean needsSnapshot() {
+    return outages.needsSnapshot();
+  }
+
   void writeSnapshot(SnapshotWriter snapshot) {
-    snapshot.putSection(SECTION, State.class, new State(responseMillis, resumeMillis, failovers));
+    outages.writeSnapshot(snapshot);
   }
 
-  private Probe sendProbe(boolean drained) {
-    // Either clock may be ahead.
-    return new Probe(
-        Math.min(scheduler.getEpochMillis(), context.leaderEpochMillis().getAsLong()),
-        drained,
-        partitionCountListener == null
-            ? CompletableFuture.completedFuture(0)
-            : wakeUpAfter(reader.fetchPartitionCount()),
-        partitions.stream().map(this::requestEndOffset).toList());
+  /** Either clock may be ahead. Returns {@link Times#UNKNOWN} before the leader's first report. */
+  private long readClock() {
+    return Math.min(scheduler.getEpochMillis(), context.leaderEpochMillis().getAsLong());
   }
 
-  private CompletableFuture<Long> requestEndOffset(SourcePartition partition) {
-    return partition.finished
-        ? CompletableFuture.completedFuture(0L)
-        : wakeUpAfter(reader.fetchEndOffset(partition.index));
+  private void scheduleInTask(Runnable action) {
+    scheduler.scheduleAction(
+        TimeUnit.MILLISECONDS.toNanos(REQUEST_INTERVAL_MILLIS),
+        () -> context.taskExecutor().execute(action));
   }
 
-  private <T> CompletableFuture<T> wakeUpAfter(CompletableFuture<T> response) {
-    if (!response.isDone()) {
-      var _ = response.whenComplete((_, _) -> context.wakeUp().run());
-    }
-    return response;
-  }
-
-  private boolean isAnswered(Probe probe) {
-    return probe.partitionCount().isDone()
-        && streamUnfinishedIndexes(probe).allMatch(index -> probe.endOffsets().get(index).isDone());
-  }
-
-  private void handleAnswers(Probe probe) {
-    if (partitionCountListener != null) {
-      partitionCountListener.accept(probe.partitionCount().join());
-    }
-    recordResponse(scheduler.getEpochMillis());
-    if (probe.epochMillis() == Times.UNKNOWN || probe.epochMillis() < resumeMillis) {
+  private void sendProbe() {
+    if (reachedMillis == Times.END) {
       return;
     }
-    failovers.removeIf(gap -> probe.epochMillis() >= gap.endMillis() + maxReconnectMillis);
-    deliveredMillis =
-        failovers.stream().mapToLong(Gap::startMillis).reduce(responseMillis, Math::min);
-    if (unreached == null && hasAllEndOffsets(probe)) {
-      unreached = probe.limitTime(deliveredMillis);
+    long epochMillis = readClock();
+    if (epochMillis == Times.UNKNOWN) {
+      scheduleInTask(this::sendProbe);
+      return;
+    }
+    var probe =
+        new Probe(
+            epochMillis,
+            requestPartitionCount(),
+            partitions.stream().map(this::probePartition).toList());
+    unanswered = probe;
+    answerWaitMillis = 0;
+    checkProbe(probe, 0);
+    if (unanswered != null) {
+      var _ =
+          CompletableFuture.allOf(probe.answers().toArray(CompletableFuture<?>[]::new))
+              .whenComplete((_, _) -> context.taskExecutor().execute(this::collectAnswers));
     }
   }
 
-  private void recordResponse(long nowMillis) {
-    long gapMillis = nowMillis - responseMillis;
-    if (gapMillis > IdlenessDetector.MIN_OUTAGE_MILLIS) {
-      // Producers may have been cut off for as long, and their backoff has grown with that time.
-      resumeMillis = Math.max(resumeMillis, nowMillis + gapMillis);
+  /** A reader may answer it only in a poll, so its delay is no sign of an outage. */
+  private @Nullable CompletableFuture<Integer> requestPartitionCount() {
+    if (!lastPartitionCount.isDone()) {
+      return null;
     }
-    if (gapMillis > MIN_FAILOVER_MILLIS) {
-      failovers.add(new Gap(responseMillis, nowMillis));
+    if (partitionCountListener != null) {
+      lastPartitionCount = reader.fetchPartitionCount();
+      CompletableFuture<Integer> count = lastPartitionCount;
+      var _ =
+          count.whenComplete(
+              (_, _) ->
+                  context.taskExecutor().execute(() -> answeredPartitionCount = count.join()));
     }
-    responseMillis = nowMillis;
-    // A clock that was ahead must not prolong the waits.
-    resumeMillis = Math.min(resumeMillis, nowMillis + maxReconnectMillis);
-    failovers.replaceAll(gap -> new Gap(gap.startMillis(), Math.min(gap.endMillis(), nowMillis)));
+    return lastPartitionCount;
   }
 
-  /** A reader's default end offset is 0 or the largest long, and assumes a poll without a rest. */
-  private boolean hasAllEndOffsets(Probe probe) {
-    return probe.endOffsets().size() == partitions.size()
-        && streamUnfinishedIndexes(probe)
-            .mapToLong(index -> probe.endOffsets().get(index).join())
-            .allMatch(offset -> offset != Long.MAX_VALUE && (offset > 0 || probe.drained()));
+  private CompletableFuture<PartitionProbe> probePartition(SourcePartition partition) {
+    return partition.finished
+        ? CompletableFuture.completedFuture(new PartitionProbe(0, "", false))
+        : reader.probePartition(partition.index);
   }
 
-  /** Returns null if the task has reached all end offsets of {@code probe}. */
-  private @Nullable Wait findWait(Probe probe) {
-    for (int index = 0; index < probe.endOffsets().size(); index++) {
+  /** Counts the wait in intervals, since a pause of this task says nothing about the log. */
+  @SuppressWarnings("ReferenceEquality")
+  private void checkProbe(Probe probe, long waitMillis) {
+    collectAnswers();
+    if (unanswered == probe) {
+      answerWaitMillis = waitMillis;
+      scheduleInTask(() -> checkProbe(probe, waitMillis + REQUEST_INTERVAL_MILLIS));
+    }
+  }
+
+  private void collectAnswers() {
+    Probe probe = unanswered;
+    if (probe == null || streamUnansweredIndexes(probe).findAny().isPresent()) {
+      return;
+    }
+    unanswered = null;
+    var answers = new HashMap<Integer, PartitionProbe>();
+    List<Long> endOffsets =
+        IntStream.range(0, probe.answers().size())
+            .mapToObj(
+                index ->
+                    partitions.get(index).finished
+                        ? 0L
+                        : probe.answers().get(index).join().endOffset())
+            .toList();
+    streamUnfinishedIndexes(endOffsets.size())
+        .filter(index -> endOffsets.get(index) != Long.MAX_VALUE)
+        .forEach(
+            index -> answers.put(partitions.get(index).index, probe.answers().get(index).join()));
+    long deliveredMillis =
+        outages.recordAnswers(
+            probe.epochMillis(), readClock(), isConnected ? answerWaitMillis : 0, answers);
+    isConnected = true;
+    if (probe.partitionCount() != null
+        && deliveredMillis != Times.UNKNOWN
+        && !endOffsets.contains(Long.MAX_VALUE)) {
+      unreached.addMark(new LogEnd(deliveredMillis, probe.partitionCount(), endOffsets));
+    }
+    scheduleInTask(this::sendProbe);
+  }
+
+  private boolean hasAllPartitions(LogEnd end) {
+    int nextPartition =
+        context.getTaskIndex() + end.endOffsets().size() * context.vertex().parallelism();
+    return nextPartition >= end.partitionCount().join();
+  }
+
+  private boolean hasUnknownOffset(LogEnd end) {
+    return streamUnfinishedIndexes(end.endOffsets().size())
+        .anyMatch(index -> end.endOffsets().get(index) == PartitionProbe.UNKNOWN_OFFSET);
+  }
+
+  /** Returns null if the task has reached all offsets of {@code end}. */
+  private @Nullable Wait findWait(LogEnd end) {
+    for (int index = 0; index < end.endOffsets().size(); index++) {
       SourcePartition partition = partitions.get(index);
       if (!partition.finished) {
         long offset = partition.findFrontierOffset() - partition.offsetBase;
-        long endOffset = probe.endOffsets().get(index).join();
+        long endOffset = end.endOffsets().get(index);
         if (offset < endOffset) {
           return new Wait(partition.index, offset, endOffset);
         }
@@ -266,8 +300,12 @@ public final class WallClockObserver {
     return null;
   }
 
-  private IntStream streamUnfinishedIndexes(Probe probe) {
-    return IntStream.range(0, probe.endOffsets().size())
-        .filter(index -> !partitions.get(index).finished);
+  private IntStream streamUnansweredIndexes(Probe probe) {
+    return streamUnfinishedIndexes(probe.answers().size())
+        .filter(index -> !probe.answers().get(index).isDone());
+  }
+
+  private IntStream streamUnfinishedIndexes(int count) {
+    return IntStream.range(0, count).filter(index -> !partitions.get(index).finished);
   }
 }

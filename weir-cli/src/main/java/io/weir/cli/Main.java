@@ -68,7 +68,7 @@ public final class Main {
       System.exit(CommandLine.ExitCode.USAGE);
       return;
     }
-    var parser = new CommandLine(new Main()).setExpandAtFiles(false);
+    var parser = createParser(new Main());
     CommandLine.IParameterExceptionHandler usageHandler = parser.getParameterExceptionHandler();
     System.exit(
         parser
@@ -87,6 +87,12 @@ public final class Main {
                   return 1;
                 })
             .execute(arguments.toArray()));
+  }
+
+  /** Takes each argument literally, and prints none: picocli's own warnings quote secret values. */
+  static CommandLine createParser(Object command) {
+    CommandLine.tracer().setLevel(CommandLine.TraceLevel.OFF);
+    return new CommandLine(command).setExpandAtFiles(false).setSplitQuotedStrings(true);
   }
 
   private static String describeFailure(Exception exception) {

@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Runs the command as a process without a locale. Its errors show the values that it parsed. */
 @Tag("process")
@@ -63,6 +67,37 @@ class CommandArgumentsTest {
     assertThat(runCommand("job submit job.jar --name job @arguments"))
         .contains("<line 2 of arguments>")
         .doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "job submit job.jar --name job --param",
+        "job update job --previous-param",
+        "job rewind job --to-earliest --param",
+        "savepoint build job.jar --to savepoint --param"
+      })
+  void printsNoValueWithAQuote(String command) throws IOException {
+    Files.writeString(directory.resolve("arguments"), "'password=ab\"hunter2'");
+    assertThat(runCommand(command + " @arguments")).doesNotContain("hunter2", "Usage:");
+  }
+
+  @Test
+  void takesParameterValuesLiterally() {
+    final class Options {
+      @CommandLine.Option(names = "--param")
+      Map<String, String> parameters = new HashMap<>();
+    }
+    var random = new Random(1);
+    for (int round = 0; round < 500; round++) {
+      var value = new StringBuilder();
+      random
+          .ints(random.nextInt(8), 0, 8)
+          .forEach(index -> value.append("a\"'\\=, $".charAt(index)));
+      var options = new Options();
+      Main.createParser(options).parseArgs("--param", "name=" + value);
+      assertThat(options.parameters).containsExactly(Map.entry("name", value.toString()));
+    }
   }
 
   @Test

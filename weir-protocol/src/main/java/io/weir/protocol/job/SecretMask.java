@@ -25,28 +25,45 @@ public final class SecretMask {
   private static final Pattern SECRET_NAME =
       Pattern.compile("(?i)" + SECRET_WORDS + "|(?:^|[._-])pass$");
 
-  private static final Pattern URL_PASSWORD =
-      Pattern.compile("://[^\\s/:]{0,256}+:([^\\s/]{1,1024})@");
+  private static final String URL_USER = "://[^\\s/:]{0,256}+:";
+  private static final Pattern URL_PASSWORD = Pattern.compile(URL_USER + "([^\\s/]{1,1024})@");
+
+  /** Precedes a password that is not percent-encoded. A port or an IPv6 address is none. */
+  private static final String URL_CREDENTIALS =
+      "(?:(?!://\\[)" + URL_USER + "(?!\\d{1,5}[/?,;\\s])|jdbc:oracle:\\w{1,8}:[^\\s/@]{1,256}+/)";
+
+  private static final String JSON_MEMBER =
+      "(?i)[\"'][\\w.-]{0,64}?(?:" + SECRET_WORDS + ")[\\w.-]{0,64}+[\"']\\s{0,16}:\\s{0,16}";
+  private static final String QUOTED_VALUE =
+      "\"((?:[^\"\\\\]|\\\\.){1,4096}+)\"|'((?:[^'\\\\]|\\\\.){1,4096}+)'";
   private static final String SETTING = "(?i)(?:" + SECRET_WORDS + ")s?\"?\\s{0,4}=\\s{0,4}";
   private static final String QUERY_SETTING = "(?i)[?&][\\w.-]{0,64}?(?:" + SECRET_WORDS + ")s?=";
 
   /**
    * In each, the first matching group is the secret: the password of a URL, the value of a setting
-   * in a URL's query, and that of one in a connection string or JAAS entry. An unquoted value ends
-   * at a separator only if another setting or nothing follows.
+   * in a URL's query, that of a JSON member, and that of a setting in a connection string or JAAS
+   * entry. An unquoted value ends at a separator only if another setting or nothing follows.
    */
   private static final List<Pattern> TEXT_SECRETS =
       List.of(
+          Pattern.compile(URL_CREDENTIALS + "(\\S{1,1024})@"),
           URL_PASSWORD,
           Pattern.compile(QUERY_SETTING + "([^\\s&]++)"),
+          Pattern.compile(JSON_MEMBER + "(?:" + QUOTED_VALUE + "|(\\d++))"),
           Pattern.compile(
               SETTING
-                  + "(?:\"((?:[^\"\\\\]|\\\\.){1,4096}+)\"|'((?:[^'\\\\]|\\\\.){1,4096}+)'|\\{([^}]{1,4096}+)}"
+                  + "(?:"
+                  + QUOTED_VALUE
+                  + "|\\{([^}]{1,4096}+)}"
                   + "|(?!\"\"|'')((?:[^\\s&;]|[&;](?![\\w .-]{1,64}=|\\s|$))++))"));
 
   /** A URL that is a whole parameter also does not end at a space. */
   private static final List<Pattern> PARAMETER_SECRETS =
-      Stream.concat(Stream.of(Pattern.compile(QUERY_SETTING + "([^&]++)")), TEXT_SECRETS.stream())
+      Stream.concat(
+              Stream.of(
+                  Pattern.compile(URL_CREDENTIALS + "(.{1,1024})@"),
+                  Pattern.compile(QUERY_SETTING + "([^&]++)")),
+              TEXT_SECRETS.stream())
           .toList();
 
   /** See {@link #maskForDigest}. */

@@ -3,6 +3,7 @@ package io.weir.protocol.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +52,43 @@ class SecretMaskTest {
       """)
   void masksAllOfAPasswordWithSeparatorsInText(String text, String expected) {
     assertThat(new SecretMask(Map.of()).maskText(text)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "postgres://user:%s@database/grid",
+        "amqp://:%s@broker:5672/host,http://other/",
+        "jdbc:oracle:thin:user/%s@//database:1521/grid",
+        "{\"user\": \"u\", \"password\": \"%s\", \"port\": 1}",
+        "{\"auth\":{\"secretAccessKey\":\"%s\"}}"
+      })
+  void masksRandomPasswords(String template) {
+    String alphabet = "abcXYZ019/?#@:;&=+%!$,.{}' ";
+    var random = new Random(template.length());
+    for (int round = 0; round < 2000; round++) {
+      var password = new StringBuilder("Qq");
+      random
+          .ints(random.nextInt(12), 0, alphabet.length())
+          .forEach(index -> password.append(alphabet.charAt(index)));
+      String value = template.formatted(password.append("Ww"));
+      var mask = new SecretMask(Map.of("target", value));
+      assertThat(mask.maskParameters()).as(value).containsValue(template.formatted("***"));
+      assertThat(mask.maskText("cannot open " + value)).as(value).doesNotContain("Qq", "Ww");
+      assertThat(mask.maskText("login with " + password)).as(value).isEqualTo("login with ***");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jdbc:postgresql://a:5432,b:5432/grid?user=u@example",
+        "http://[::1]:80/a@b",
+        "jdbc:oracle:thin:@//database:1521/grid",
+        "{\"user\": \"u@example\", \"url\": \"http://host/\"}"
+      })
+  void keepsAddressesWithoutPassword(String value) {
+    assertThat(new SecretMask(Map.of("target", value)).maskParameters()).containsValue(value);
   }
 
   @Test

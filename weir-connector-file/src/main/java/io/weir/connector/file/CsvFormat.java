@@ -138,7 +138,10 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
     CsvHeader header = CsvHeader.findHeader(head, columns, options);
     var cellParser = new CellParser(resolveTimeFormats(), options.escapesFormulas);
     var parser = new CsvParser<>(Json.createDecoder(type, naming), header, cellParser, options);
-    header.checkTitle(head, options.titleRowCount, parser::mayBeRecord);
+    header.checkTitle(
+        head,
+        options.titleRowCount,
+        row -> parser.mayBeRecord(row) || parser.mayBeMalformedRecord(row));
     parser.checkFirstRow(head);
     return parser;
   }

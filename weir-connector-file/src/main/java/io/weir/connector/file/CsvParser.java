@@ -141,6 +141,33 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   /**
+   * Returns true if {@code row} fills several columns, and has either a valid value that is no
+   * string, or the header's cells with all required ones filled. It may be a record with a bad
+   * cell.
+   */
+  boolean mayBeMalformedRecord(CsvRows.Row row) {
+    List<Field> filled =
+        fields.stream().filter(field -> !row.getCell(field.cellIndex).isBlank()).toList();
+    boolean isComplete =
+        row.cells().length >= header.countCells()
+            && fields.stream().allMatch(field -> field.column.nullable() || filled.contains(field));
+    return filled.size() > 1
+        && (isComplete || filled.stream().anyMatch(field -> hasTypedValue(row, field)));
+  }
+
+  private boolean hasTypedValue(CsvRows.Row row, Field field) {
+    for (var candidate : List.of(DecimalSeparator.POINT, DecimalSeparator.COMMA)) {
+      try {
+        var _ = cellParser.convertToJson(row.getCell(field.cellIndex), field.column, candidate);
+        return field.column.type() != String.class;
+      } catch (MalformedRecordException _) {
+        // The other separator may fit.
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns null for a row to skip. The decoder reports errors, so that skip-record can pass it.
    */
   private @Nullable Decoder<T> createDecoder(CsvRows.Row row, Block block) throws IOException {

@@ -1,0 +1,40 @@
+package io.weir.connector.file;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A record above the header is never taken for a title. */
+class CsvTitleTest {
+  record Reading(Instant time, String meter, double energy, boolean estimated) {}
+
+  @Test
+  void refusesARecordWithOneBadCellAboveTheHeader() {
+    var random = new Random(1);
+    for (int round = 0; round < 300; round++) {
+      String delimiter = List.of(",", ";", "\t", "|").get(random.nextInt(4));
+      var names = new ArrayList<>(List.of("time", "meter", "energy", "estimated"));
+      var cells = new ArrayList<>(List.of("2024-03-01T10:00:00Z", "m1", "1.5", "no"));
+      long orderSeed = random.nextLong();
+      Collections.shuffle(names, new Random(orderSeed));
+      Collections.shuffle(cells, new Random(orderSeed));
+      cells.set(random.nextInt(4), List.of("n/a", "", "-", "#VALUE!").get(random.nextInt(4)));
+      cells.subList(4 - random.nextInt(3) / 2, 4).clear();
+      String text = String.join(delimiter, cells) + "\n" + String.join(delimiter, names) + "\n";
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+
+      assertThatThrownBy(
+              () ->
+                  FileFormat.ofCsv(Reading.class)
+                      .createParser(new Block(bytes, bytes.length, true)),
+              text)
+          .hasMessageContainingAll("above the header", "withTitleRowCount(1)");
+    }
+  }
+}

@@ -36,7 +36,11 @@ final class ProgressFiles {
       ShardProgress progress,
       String metadata) {
     SinkProgress describeNextChunk() {
-      return new SinkProgress(jobSequence, attempt, progress.sequence() + 1, metadata);
+      return describeChunk(progress.sequence() + 1);
+    }
+
+    SinkProgress describeChunk(long sequence) {
+      return new SinkProgress(jobSequence, attempt, sequence, metadata);
     }
 
     Entry withFile(Path renamed) {
@@ -79,10 +83,10 @@ final class ProgressFiles {
             : findLatest(entries, context.jobSequence())
                 .filter(entry -> entry.progress().sequence() == sequence);
     Optional<Entry> last = continued.or(() -> findLatest(entries, ownerSequence));
-    // Rows are visible before their progress is stored, so their chunk must pass the check too.
-    boolean interrupted = last.isPresent() && hasInterruptedWrite(last.get(), claim);
-    if (interrupted) {
-      var _ = claim.resolveSequence(last.orElseThrow().describeNextChunk(), history);
+    // Rows are visible before their progress is stored, so their chunks must pass the check too.
+    long startedSequence = last.isPresent() ? findStartedSequence(last.get(), claim) : 0;
+    if (startedSequence > 0) {
+      var _ = claim.resolveSequence(last.orElseThrow().describeChunk(startedSequence), history);
     }
     long submission = continued.map(Entry::submission).orElse(context.jobSequence());
     var segments = new SegmentFiles(Files.createDirectories(directory), getShardName(submission));
@@ -98,7 +102,7 @@ final class ProgressFiles {
             : new ShardProgress(sequence, findLastSegment(entries, submission, segments), 0, 0);
     String metadata = claim.createMetadata();
     List<Entry> fenced = fenceOtherJobs(entries);
-    if (!interrupted && last.isPresent() && hasInterruptedWrite(last.get(), claim)) {
+    if (last.isPresent() && findStartedSequence(last.get(), claim) > startedSequence) {
       throw new IOException(
           "another writer has extended the segments of file=" + last.get().file());
     }
@@ -113,14 +117,28 @@ final class ProgressFiles {
       throw exception;
     }
     Path pendingFile = progressDirectory.resolve(getPendingPrefix() + UUID.randomUUID());
-    return new SegmentWriter(segments, file, pendingFile, progress, claim.formatResetCommand());
+    WriteIntents intents = getIntents(context.jobSequence());
+    intents.removeIntentsUpTo(continuesSegment ? sequence : Long.MAX_VALUE);
+    return new SegmentWriter(
+        segments, file, intents, pendingFile, progress, claim.formatResetCommand());
   }
 
-  private boolean hasInterruptedWrite(Entry entry, ShardClaim claim) throws IOException {
-    return !claim.isReset()
-        && claim.mayHoldChunk(entry.describeNextChunk())
-        && new SegmentFiles(directory, getShardName(entry.submission()))
-            .extendsBeyond(entry.progress());
+  /** Returns the last chunk after {@code entry} that is written or may still be, or 0 for none. */
+  private long findStartedSequence(Entry entry, ShardClaim claim) throws IOException {
+    if (claim.isReset() || !claim.mayHoldChunk(entry.describeNextChunk())) {
+      return 0;
+    }
+    long intendedSequence = getIntents(entry.jobSequence()).findLastSequence();
+    if (intendedSequence > entry.progress().sequence()) {
+      return intendedSequence;
+    }
+    // An intent is not synced, and releases up to 0.4.0 add none.
+    var segments = new SegmentFiles(directory, getShardName(entry.submission()));
+    return segments.extendsBeyond(entry.progress()) ? entry.progress().sequence() + 1 : 0;
+  }
+
+  private WriteIntents getIntents(long jobSequence) {
+    return new WriteIntents(progressDirectory, getShardName(jobSequence));
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.List;
 final class SegmentWriter implements SinkWriter {
   private final SegmentFiles segments;
   private final Path progressFile;
+  private final WriteIntents intents;
 
   /** Becomes the next segment. A later claim deletes it, so that this writer creates no segment. */
   private final Path pendingFile;
@@ -31,12 +32,14 @@ final class SegmentWriter implements SinkWriter {
   SegmentWriter(
       SegmentFiles segments,
       Path progressFile,
+      WriteIntents intents,
       Path pendingFile,
       ShardProgress progress,
       String resetCommand)
       throws IOException {
     this.segments = segments;
     this.progressFile = progressFile;
+    this.intents = intents;
     this.pendingFile = pendingFile;
     this.progress = progress;
     this.resetCommand = resetCommand;
@@ -57,12 +60,14 @@ final class SegmentWriter implements SinkWriter {
           "the output continues after sequence=%d, but %s ends at sequence=%d"
               .formatted(lastSequence - chunks.size(), progressFile, progress.sequence()));
     }
+    intents.addIntent(lastSequence);
     for (byte[] chunk : chunks) {
       while (!writeChunk(new ByteReader(chunk))) {
         progress = new ShardProgress(progress.sequence(), segments.findLastSegment(), 0, 0);
       }
     }
     storeProgress();
+    intents.removeIntent(lastSequence);
   }
 
   @Override

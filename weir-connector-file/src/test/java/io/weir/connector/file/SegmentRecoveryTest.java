@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -84,6 +85,39 @@ class SegmentRecoveryTest {
     Files.writeString(listSegments().getLast(), "b\n", StandardOpenOption.APPEND);
 
     assertThatThrownBy(() -> claimShard(2, 1, savepoint)).hasMessage("refused sequence=2");
+  }
+
+  /** The writer is paused before one chunk of a publication, and might be past its claim check. */
+  @Test
+  void submitsTheLastChunkOfAStartedPublicationToTheClaim() throws IOException {
+    var random = new Random(1);
+    long publishedSequence = 0;
+    for (int attempt = 1; attempt <= 20; attempt++) {
+      int chunkCount = 1 + random.nextInt(4);
+      long lastSequence = publishedSequence + chunkCount;
+      long savepointSequence = publishedSequence + random.nextInt(chunkCount);
+      ShardClaim savepoint =
+          (current, _) -> {
+            long sequence = Objects.requireNonNull(current).sequence();
+            if (sequence > savepointSequence) {
+              throw new IllegalStateException("refused sequence=" + sequence);
+            }
+            return sequence;
+          };
+      List<byte[]> chunks =
+          interruptChunks(
+              createChunks(Collections.nCopies(chunkCount, "row").toArray(String[]::new)),
+              random.nextInt(chunkCount),
+              () ->
+                  assertThatThrownBy(() -> claimShard(2, 1, savepoint))
+                      .hasMessage("refused sequence=" + lastSequence));
+      openWriter(1, attempt).publishChunks(chunks, lastSequence);
+      publishedSequence = lastSequence;
+    }
+
+    assertThat(claimShard(2, 1, new Claim(false)).getPublishedSequence())
+        .isEqualTo(publishedSequence);
+    assertThat(directory.resolve(".progress")).isDirectoryNotContaining("glob:**/intent@*");
   }
 
   /** Job 2 continues a savepoint of job 1, and job 3 is a second restore. */

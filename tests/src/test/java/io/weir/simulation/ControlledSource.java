@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
@@ -22,6 +23,11 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
   @Override
   public Class<T> getRecordType() {
     return source.getRecordType();
+  }
+
+  @Override
+  public KeyDecoder<?> getKeyDecoder() {
+    return source.getKeyDecoder();
   }
 
   @Override
@@ -77,6 +83,11 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
       public CompletableFuture<Long> fetchEndOffset(int partition) {
         assertUnfinished(partition);
         return reader.fetchEndOffset(partition);
+      }
+
+      @Override
+      public void requestGapReports() {
+        reader.requestGapReports();
       }
 
       @Override

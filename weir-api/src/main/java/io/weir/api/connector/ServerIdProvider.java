@@ -16,4 +16,10 @@ public interface ServerIdProvider {
    * already have needs no request. May block.
    */
   Map<String, String> fetchServerIds() throws IOException;
+
+  /**
+   * Takes the stored ids from {@code jobParameters}, unless it has an id already. The job may have
+   * built this connector from other values. Called before its first use, and performs no I/O.
+   */
+  default void adoptServerIds(Map<String, String> jobParameters) {}
 }

@@ -2,6 +2,7 @@ package io.weir.api.connector;
 
 import io.weir.api.io.Decoder;
 import java.io.IOException;
+import java.util.List;
 
 /** Receives what a {@link SourceReader} reads. */
 public interface SourceOutput<T> {
@@ -64,6 +65,20 @@ public interface SourceOutput<T> {
    * records.
    */
   void advanceOffset(int partition, long nextOffset);
+
+  /**
+   * Reports {@code gaps} before the partition's position passes them, after {@link
+   * SourceReader#requestGapReports}. Their {@code intactOffset} replaces that of earlier reports.
+   */
+  default void reportGaps(int partition, LogGaps gaps) {}
+
+  /**
+   * Reports the distinct {@code keys} of all records from {@code startOffset} to the end of the
+   * log, after {@link #reportGaps} and before the position reaches their end. A join then fails if
+   * it has another key from those offsets, since the gaps had its tombstone. The keys of all
+   * partitions must not exceed {@link LogGaps#MAX_KEY_COUNT}.
+   */
+  default void reportKeys(int partition, long startOffset, List<byte[]> keys) {}
 
   /** Declares the end of a bounded partition. A restored reader declares it again. */
   void finishPartition(int partition);

@@ -140,6 +140,12 @@ public interface SourceReader<T> extends AutoCloseable {
   default void requestFairReads() {}
 
   /**
+   * Requests, before the first poll, a call of {@link SourceOutput#reportGaps} for all records that
+   * the log removes before they are read. The default suits a log that removes none.
+   */
+  default void requestGapReports() {}
+
+  /**
    * Advises that one partition's backlog may be read up to {@code lead} of log time ahead of the
    * others. Long runs of one partition repeat its keys, whose records the task then combines before
    * a shuffle. The lead is zero before the first call.

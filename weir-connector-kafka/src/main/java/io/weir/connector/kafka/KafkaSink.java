@@ -169,6 +169,11 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
   }
 
   @Override
+  public void adoptServerIds(Map<String, String> jobParameters) {
+    settings.adoptServerIds(jobParameters);
+  }
+
+  @Override
   public Map<String, String> fetchServerIds() throws IOException {
     var ids = new HashMap<String, String>();
     if (keyFunction instanceof EncodedKey<?, ?> key

@@ -25,6 +25,7 @@ import io.weir.connector.kafka.source.TombstoneRetention;
 import io.weir.connector.kafka.source.TopicFetcher;
 import io.weir.connector.kafka.source.TopicMonitor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -184,6 +185,11 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
   }
 
   @Override
+  public void adoptServerIds(Map<String, String> jobParameters) {
+    settings.adoptServerIds(jobParameters);
+  }
+
+  @Override
   public Map<String, String> fetchServerIds() throws IOException {
     return settings.fetchServerIds();
   }
@@ -230,7 +236,10 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
                 latenessMillis));
   }
 
-  /** Returns {@link StartResolver#NO_TIME} for a heartbeat, a deletion or a malformed record. */
+  /**
+   * Returns {@link StartResolver#NO_TIME} for a heartbeat, a deletion or a malformed record, and
+   * {@link StartResolver#UNKNOWN_TIME} for one that would fail the job.
+   */
   private long decodeTime(
       int partition,
       org.apache.kafka.common.record.internal.Record record,
@@ -254,16 +263,23 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
       return value == null ? StartResolver.NO_TIME : timeFunction.applyAsLong(value);
     } catch (MalformedRecordException _) {
       return StartResolver.NO_TIME;
+    } catch (UncheckedIOException unavailable) {
+      throw unavailable;
+    } catch (RuntimeException _) {
+      return StartResolver.UNKNOWN_TIME;
     }
   }
 
-  /** Retries with new metadata while a leader or a group's coordinator is being elected. */
+  /**
+   * Retries with new metadata while a leader or a group's coordinator is being elected, or the
+   * decoder's schema registry does not answer.
+   */
   private <R> R queryStart(StartQuery<R> query) throws IOException {
     long deadlineNanos = System.nanoTime() + FAILOVER_TIMEOUT_NANOS;
     while (true) {
       try (var client = new BrokerClient(settings)) {
         return query.runQuery(new StartResolver(client, topic));
-      } catch (IOException exception) {
+      } catch (IOException | UncheckedIOException exception) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw exception;
         }

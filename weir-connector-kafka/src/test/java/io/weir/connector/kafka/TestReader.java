@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
@@ -37,6 +38,8 @@ public final class TestReader implements SourceOutput<String>, AutoCloseable {
   public final List<Entry> entries = new ArrayList<>();
   public final Map<Integer, Long> nextOffsets = new HashMap<>();
   public final Set<Integer> finishedPartitions = new HashSet<>();
+  public final List<LogGaps> gaps = new ArrayList<>();
+  public final List<String> logKeys = new ArrayList<>();
   public long minDeferredTimestamp = Long.MAX_VALUE;
   public int pausedPartition = -1;
   public long skippedOffset = -1;
@@ -109,6 +112,16 @@ public final class TestReader implements SourceOutput<String>, AutoCloseable {
   @Override
   public void advanceOffset(int partition, long nextOffset) {
     nextOffsets.put(partition, nextOffset);
+  }
+
+  @Override
+  public void reportGaps(int partition, LogGaps reported) {
+    gaps.add(reported);
+  }
+
+  @Override
+  public void reportKeys(int partition, long startOffset, List<byte[]> keys) {
+    keys.forEach(key -> logKeys.add(new String(key, UTF_8)));
   }
 
   @Override

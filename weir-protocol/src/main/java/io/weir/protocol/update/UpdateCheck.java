@@ -38,6 +38,9 @@ public enum UpdateCheck {
   /** Windows lack the records before the source's start, and are published all the same. */
   SKIPPED_RECORDS(ALLOW_PARTIAL_RESULTS, ":start"),
 
+  /** The temporal join may lack versions that its lookups need. */
+  MISSING_VERSIONS(ALLOW_PARTIAL_RESULTS, ":versions"),
+
   /** A rewind moves the source past records that it has not read. */
   UNREAD_RECORDS(ALLOW_PARTIAL_RESULTS, ":forward"),
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.Graph;
 import io.weir.api.Job;
 import io.weir.api.Parameters;
+import io.weir.api.connector.ServerIdProvider;
 import io.weir.api.graph.Input;
 import io.weir.api.graph.LogicalGraph;
 import io.weir.api.graph.Node;
@@ -29,6 +30,7 @@ final class RegionSplitter {
     var builder = new Graph();
     job.buildGraph(builder, new Parameters(parameters));
     graph = builder.toLogicalGraph();
+    graph.nodes().forEach(node -> passServerIds(node, parameters));
     var main = new BitSet();
     nodesByRegion.put(RegionDeclaration.MAIN, main);
     graph.regions().forEach(region -> nodesByRegion.put(region.name(), new BitSet()));
@@ -55,6 +57,16 @@ final class RegionSplitter {
       }
     }
     graph.nodes().forEach(this::checkCopies);
+  }
+
+  private static void passServerIds(Node node, Map<String, String> parameters) {
+    if (node.operation() instanceof Operation.Read<?> read
+        && read.source() instanceof ServerIdProvider source) {
+      source.adoptServerIds(parameters);
+    } else if (node.operation() instanceof Operation.Write<?> write
+        && write.sink() instanceof ServerIdProvider sink) {
+      sink.adoptServerIds(parameters);
+    }
   }
 
   LogicalGraph getUndividedGraph() {

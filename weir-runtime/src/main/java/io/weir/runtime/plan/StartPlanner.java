@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,14 +89,54 @@ final class StartPlanner {
       return null;
     }
     if (feedsVersions(sourceId)) {
-      if (!rewinds && feedsSink(sourceId)) {
+      if (rewinds) {
+        return rewindVersions(sourceId, read, position);
+      }
+      if (feedsSink(sourceId)) {
         throw new IllegalArgumentException(
             "source %s cannot start at %s, since a join needs its versions from the earliest offset and a sink takes its records too: read the versions with a second source"
                 .formatted(sourceId, position.formatText()));
       }
       return new SourceStart(
-          position.formatText(), rewinds, List.of(), 0, NOTHING_SKIPPED, List.of());
+          position.formatText(), false, List.of(), 0, NOTHING_SKIPPED, List.of());
     }
+    return resolvePosition(sourceId, read, position, rewinds);
+  }
+
+  /**
+   * Moves a source of versions to its earliest offsets. Retention may have cut the windows there,
+   * and a join would lack those that are withheld.
+   */
+  private <T> SourceStart rewindVersions(
+      String sourceId, Operation.Read<T> read, StartPosition position) throws IOException {
+    SourceStart start = resolvePosition(sourceId, read, StartPosition.earliest(), true);
+    if (start.offsets().stream().allMatch(offset -> offset == 0)) {
+      return new SourceStart(position.formatText(), true, List.of(), 0, NOTHING_SKIPPED, List.of());
+    }
+    if (start.maxSkippedTime() != NOTHING_SKIPPED) {
+      jobNodes.stream()
+          .filter(node -> node.operation() instanceof Operation.TemporalJoin)
+          .filter(join -> takesWindowsOf(join, sourceId))
+          .forEach(
+              join ->
+                  refusals.addFailure(
+                      UpdateCheck.MISSING_VERSIONS,
+                      join.name(),
+                      "join %s needs its versions from the earliest offset of source %s, and would lack those of the windows that retention has cut"
+                          .formatted(join.name(), sourceId)));
+    }
+    return start;
+  }
+
+  private static boolean takesWindowsOf(Node join, String sourceId) {
+    return UpstreamSources.listOperators(join, 1, (_, _) -> true).stream()
+        .filter(node -> IncompleteWindows.findWindows(node) != null)
+        .anyMatch(window -> findMaxMissingTime(window, sourceId) != NOTHING_SKIPPED);
+  }
+
+  private <T> SourceStart resolvePosition(
+      String sourceId, Operation.Read<T> read, StartPosition position, boolean rewinds)
+      throws IOException {
     List<OffsetRange> ranges;
     try {
       ranges = read.source().fetchStartRanges(position);
@@ -139,7 +178,7 @@ final class StartPlanner {
           UpdateCheck.SKIPPED_RECORDS,
           sourceId,
           (readsValues
-                  ? "the records before the start of source %1$s are too many to read, or one is dated in the future, so the windows that lack them are unknown: declare how far a record's time can be ahead of its timestamp in the log, with --param %2$s=%1$s:MILLISECONDS"
+                  ? "the records before the start of source %1$s are too many to read, or one fails its decoder or is dated in the future, so the windows that lack them are unknown: declare how far a record's time can be ahead of its timestamp in the log, with --param %2$s=%1$s:MILLISECONDS"
                   : "a record before the start of source %1$s has an unknown time, or one in the future, so the windows that lack it are unknown: choose another start")
               .formatted(sourceId, RuntimeParameters.MAX_SKEW));
     }
@@ -152,11 +191,20 @@ final class StartPlanner {
                     sourceId,
                     "any window of operator %s could lack a session that began before the start of source %s: start at the earliest offset"
                         .formatted(window.name(), sourceId)));
-    return Times.addMillis(
-        logTime,
-        eventTime.logTimeFromValues()
-            ? Objects.requireNonNullElse(declaredSkew, 0L)
-            : eventTime.maxSkewMillis());
+    if (!eventTime.logTimeFromValues()) {
+      return Times.addMillis(logTime, eventTime.maxSkewMillis());
+    }
+    if (declaredSkew == null) {
+      return logTime;
+    }
+    // The declaration is needed only for the values that are too many to read.
+    long valueTime =
+        read.source()
+            .fetchMaxSkippedTime(
+                offsets, eventTime.timestampFunction(), eventTime.latenessMillis());
+    return Math.max(
+        Times.addMillis(logTime, declaredSkew),
+        valueTime == Times.END ? NOTHING_SKIPPED : valueTime);
   }
 
   private boolean acceptsPartialWindows(String sourceId) {

@@ -30,6 +30,7 @@ import io.weir.runtime.operator.order.Stamper;
 import io.weir.runtime.operator.sink.SinkOperator;
 import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.operator.source.BufferWaits;
+import io.weir.runtime.operator.source.GapAnnouncements;
 import io.weir.runtime.operator.source.SourceOperator;
 import io.weir.runtime.operator.source.SourceSetup;
 import io.weir.runtime.operator.source.WallClockObserver;
@@ -93,6 +94,10 @@ final class OperatorChain {
   private final InputOrdering ordering;
   private @Nullable VersionPositions versionPositions;
   private @Nullable WallClockObserver wallClock;
+  private @Nullable TemporalJoinOperator temporalJoin;
+
+  /** The last checkpoint whose announced gaps {@link #temporalJoin} has taken. */
+  private long acknowledgedId;
 
   /** By the join's name and the producer's operator count, the edge that carries all versions. */
   private final Map<List<Object>, Consumer<Object>> versionInputs = new HashMap<>();
@@ -166,14 +171,31 @@ final class OperatorChain {
     }
   }
 
+  /** Takes the gaps in the trigger of {@code checkpointId}. */
+  void applyAnnouncements(long checkpointId, GapAnnouncements announcements) {
+    if (temporalJoin != null && !announcements.gaps().isEmpty()) {
+      temporalJoin.addGaps(announcements.gaps());
+      acknowledgedId = checkpointId;
+    }
+    if (source != null) {
+      source.applyAnnouncements(checkpointId, announcements);
+    }
+  }
+
   /** Returns the task's part of a checkpoint's limits. Call it once for each checkpoint. */
   BacklogLimits reportLimits() {
     BufferWaits waits = waitLimit == null ? BufferWaits.NONE : waitLimit.reportWaits();
-    return source == null
-        ? BacklogLimits.NONE.withWaits(waits)
-        : source
-            .reportBacklogLimit()
-            .withWaits(waits.mergeWith(leadLimit.reportTime(source.findMinLogTime())));
+    BacklogLimits limits =
+        source == null
+            ? BacklogLimits.NONE.withWaits(waits)
+            : source
+                .reportBacklogLimit()
+                .withWaits(waits.mergeWith(leadLimit.reportTime(source.findMinLogTime())));
+    // A task that is loading may become a join.
+    return limits.withAnnouncements(
+        new GapAnnouncements(
+            source == null ? List.of() : source.listAnnouncedGaps(),
+            temporalJoin != null || isLoading() ? acknowledgedId : Long.MAX_VALUE));
   }
 
   private long getWaitingBytes() {
@@ -292,6 +314,7 @@ final class OperatorChain {
             new Emitter(setup.context().record(), targets),
             RestoredStamps.selectJoinRule(setup.context().deployment(), setup.graph(), node),
             waitLimit == null);
+    temporalJoin = join;
     if (hasOrderedOutput(node)) {
       joinWaitReporter =
           new JoinWaitReporter(node, join, setup.context().scheduler().getNanoTime());

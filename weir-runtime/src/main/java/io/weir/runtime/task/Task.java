@@ -83,6 +83,7 @@ public final class Task {
    * resume reading, or its producers could never send that marker.
    */
   public void triggerCheckpoint(Marker marker, BacklogLimits limits) {
+    chain.applyAnnouncements(marker.checkpointId(), limits.announcements());
     if (chain.source != null) {
       chain.source.applyBacklogLimits(limits);
       chain.source.setLeadLimit(chain.leadLimit.computeLimit(limits.waits()));

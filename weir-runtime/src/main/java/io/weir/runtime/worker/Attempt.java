@@ -323,7 +323,9 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   public void triggerCheckpoint(Marker marker, BacklogLimits limits) {
     slots.forEach(
         (id, slot) -> {
-          if (getKind(id) == JobPlan.VertexKind.SOURCE || marker.requiresEmptyChannels()) {
+          if (getKind(id) == JobPlan.VertexKind.SOURCE
+              || marker.requiresEmptyChannels()
+              || !limits.announcements().gaps().isEmpty()) {
             slot.actor.executeAction(task -> task.triggerCheckpoint(marker, limits));
           }
         });

@@ -126,7 +126,7 @@ final class IncompleteWindowsTest {
 
   /** The first record's value is in the window from 11,000, and 1,600 ahead of the log's time. */
   @ParameterizedTest
-  @ValueSource(strings = {"", "input:1600"})
+  @ValueSource(strings = {"", "input:1600", "input:10"})
   void withholdsTheWindowOfASkippedValueThatIsAheadOfTheLog(String maxSkew) {
     Map<String, String> parameters = Map.of("weir.max-skew-ms", maxSkew);
     try (var driver = new JobTestDriver(createJob(Shape.TUMBLING), parameters)) {

@@ -125,6 +125,12 @@ public final class ClientSettings {
     return new ClientSettings(this, qualifyClientId(suffix), null);
   }
 
+  /** Implements {@link ServerIdProvider#adoptServerIds}. */
+  public void adoptServerIds(Map<String, String> jobParameters) {
+    String servers = properties.get(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG);
+    clusterIdentity.adoptStoredId(jobParameters.get(ServerIdProvider.PARAMETER_PREFIX + servers));
+  }
+
   /** Returns the cluster's id by its bootstrap servers. */
   public Map<String, String> fetchServerIds() throws IOException {
     String id = clusterIdentity.findId();

@@ -39,6 +39,11 @@ final class ClusterIdentity {
     return id.get();
   }
 
+  /** Takes {@code storedId}, unless the id is known. */
+  void adoptStoredId(@Nullable String storedId) {
+    id.compareAndSet(null, storedId);
+  }
+
   /** Takes the id on which the bootstrap servers agree, unless another thread was first. */
   void adoptId(Map<InetSocketAddress, MetadataResponse> responses) throws IOException {
     var ids = new TreeMap<String, String>();

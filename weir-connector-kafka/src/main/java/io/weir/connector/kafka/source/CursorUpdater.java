@@ -29,12 +29,19 @@ final class CursorUpdater {
   private final boolean readsTombstones;
   private final PositionValidator validator;
   private final TombstoneRetention retention;
+  private final long maxKeyBytes;
+  private volatile boolean detectsGaps;
 
-  CursorUpdater(String topic, String group, boolean readsTombstones) {
+  CursorUpdater(String topic, String group, boolean readsTombstones, long memoryBytes) {
+    this.maxKeyBytes = readsTombstones ? memoryBytes : 0;
     this.topic = topic;
     this.readsTombstones = readsTombstones;
     this.validator = new PositionValidator(topic, group);
     this.retention = new TombstoneRetention(topic, group);
+  }
+
+  void requestGapReports() {
+    detectsGaps = true;
   }
 
   void checkTopicId(BrokerClient client, TopicLayout layout, PartitionCursor cursor)
@@ -113,6 +120,9 @@ final class CursorUpdater {
         cursor.tombstoneExpiry.checkResponse(client, broker, retention, cursor, data);
       } else {
         cursor.tombstoneExpiry.recordResponse(client, broker, retention, cursor, data);
+      }
+      if (detectsGaps) {
+        cursor.gaps.checkResponse(client, broker, layout, cursor, data, maxKeyBytes);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {

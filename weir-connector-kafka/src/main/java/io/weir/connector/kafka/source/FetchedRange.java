@@ -15,10 +15,10 @@ import org.apache.kafka.common.requests.FetchResponse;
  * that compaction has removed none of them.
  */
 final class FetchedRange {
-  private static final int FETCH_BYTES = 1 << 20;
+  static final int FETCH_BYTES = 1 << 20;
 
   /** A scan blocks the fetches of all partitions of its thread. */
-  private static final long MAX_SCAN_BYTES = 64 << 20;
+  static final long MAX_SCAN_BYTES = 64 << 20;
 
   private final int leaderId;
   private final long startOffset;

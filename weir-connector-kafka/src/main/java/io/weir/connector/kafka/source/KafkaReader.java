@@ -138,6 +138,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
         updateDeferrals(output);
         return false;
       }
+      requireNonNull(cursors.get(fetched.partition())).gaps.sendReports(output);
       current = fetched;
       cursor.openBatches(fetched, output::shouldDeferRecord);
       if (preparing != null) {
@@ -208,6 +209,11 @@ public final class KafkaReader<T> implements SourceReader<T> {
   @Override
   public void requestFairReads() {
     fetcher.requestFairReads();
+  }
+
+  @Override
+  public void requestGapReports() {
+    fetcher.requestGapReports();
   }
 
   @Override

@@ -32,6 +32,7 @@ public final class PartitionCursor {
 
   final int partition;
   final TombstoneExpiry tombstoneExpiry = new TombstoneExpiry();
+  final GapDetector gaps = new GapDetector();
   private final TransactionIndex transactions = new TransactionIndex();
   long offset;
   volatile PartitionIdentity identity;

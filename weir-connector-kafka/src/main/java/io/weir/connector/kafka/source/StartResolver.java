@@ -17,12 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +34,14 @@ public final class StartResolver {
   /** The result of a time function for a record without a time, and of a start that skips none. */
   public static final long NO_TIME = Long.MIN_VALUE;
 
-  private static final long UNKNOWN_TIME = Long.MAX_VALUE;
+  /** The result of a time function for a record whose time cannot be read. */
+  public static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
   /** The stored size of the skipped records that planning reads, which has a timeout of 60 s. */
   private static final long MAX_SCANNED_BYTES = 128L << 20;
+
+  /** The same for a scan that needs only the headers of the batches. */
+  private static final long MAX_SCANNED_BATCH_BYTES = 1L << 30;
 
   /** A skipped record this far ahead of the clock would withhold every window until its time. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
@@ -104,7 +111,7 @@ public final class StartResolver {
     long time =
         timeFunction == null
             ? searchMaxTimestamp(skippingOffsets)
-            : scanMaxTime(skippingOffsets, timeFunction, false);
+            : scanMaxTime(skippingOffsets, timeFunction);
     long firstTime =
         readMaxFirstTime(
             truncatedPartitions,
@@ -115,16 +122,39 @@ public final class StartResolver {
     return time > Instant.now().plus(MAX_CLOCK_LEAD).toEpochMilli() ? UNKNOWN_TIME : time;
   }
 
+  /**
+   * A broker's time index also matches aborted records, and transaction markers, which have its own
+   * clock's time. So the search continues from the broker's result.
+   */
   private Map<Integer, Long> fetchTimeOffsets(long timestamp) throws IOException {
-    var offsets = new HashMap<>(stableOffsets);
-    scanner
-        .fetchOffsets(partitions, timestamp)
-        .forEach(
-            (partition, offset) -> {
-              if (offset >= 0) {
-                offsets.merge(partition, offset, Math::min);
+    var indexOffsets = new HashMap<>(scanner.fetchOffsets(partitions, timestamp));
+    indexOffsets.values().removeIf(offset -> offset < 0);
+    var searches = new HashMap<Integer, CommittedRecordSearch>();
+    indexOffsets.forEach(
+        (partition, offset) ->
+            searches.put(
+                partition, new CommittedRecordSearch(offset, timestamp, Record::timestamp)));
+    boolean complete =
+        scanBatches(
+            indexOffsets,
+            stableOffsets,
+            MAX_SCANNED_BATCH_BYTES,
+            (partition, batch) -> {
+              CommittedRecordSearch search = requireNonNull(searches.get(partition));
+              if (batch.isControlBatch() || batch.maxTimestamp() >= timestamp) {
+                search.visitBatch(batch);
               }
+              return !search.isComplete();
             });
+    if (!complete) {
+      throw new IllegalArgumentException(
+          "the time index of topic=%s matches transaction markers or aborted records at time=%s, and the first committed record of that time is not within byteCount=%d after them: give the offsets instead"
+              .formatted(topic.name(), Instant.ofEpochMilli(timestamp), MAX_SCANNED_BATCH_BYTES));
+    }
+    var offsets = new HashMap<>(stableOffsets);
+    searches.forEach(
+        (partition, search) ->
+            search.getMatch().ifPresent(match -> offsets.put(partition, match.offset())));
     return offsets;
   }
 
@@ -168,77 +198,161 @@ public final class StartResolver {
 
   /**
    * Returns the largest timestamp before {@code endOffsets}, by a binary search in the brokers'
-   * time indexes. Those include aborted records and transaction markers.
+   * time indexes. Those include aborted records. If the result is that of a transaction marker, it
+   * scans for that of the records.
    */
   private long searchMaxTimestamp(Map<Integer, Long> endOffsets) throws IOException {
     long reachedTimestamp = -1;
     long unreachedTimestamp = 1L << 62;
     Set<Integer> candidates = endOffsets.keySet();
+    Map<Integer, Long> matchOffsets = Map.of();
     while (!candidates.isEmpty() && unreachedTimestamp - reachedTimestamp > 1) {
       long timestamp = (reachedTimestamp + unreachedTimestamp) / 2;
-      Set<Integer> matches =
+      Map<Integer, Long> matches =
           scanner.fetchOffsets(candidates, timestamp).entrySet().stream()
               .filter(found -> found.getValue() >= 0)
               .filter(found -> found.getValue() < getOffset(endOffsets, found.getKey()))
-              .map(Map.Entry::getKey)
-              .collect(Collectors.toSet());
+              .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
       if (matches.isEmpty()) {
         unreachedTimestamp = timestamp;
       } else {
         reachedTimestamp = timestamp;
-        candidates = matches;
+        candidates = matches.keySet();
+        matchOffsets = matches;
       }
     }
-    return reachedTimestamp < 0 ? NO_TIME : reachedTimestamp;
+    if (reachedTimestamp < 0) {
+      return NO_TIME;
+    }
+    return areAllMarkers(matchOffsets, endOffsets)
+        ? Math.min(reachedTimestamp, scanMaxTimestamp(endOffsets))
+        : reachedTimestamp;
+  }
+
+  private boolean areAllMarkers(Map<Integer, Long> offsets, Map<Integer, Long> endOffsets)
+      throws IOException {
+    var allMarkers = new AtomicBoolean(true);
+    scanner.scanBatches(
+        offsets,
+        endOffsets,
+        (_, batch) -> {
+          allMarkers.compareAndSet(true, batch.isControlBatch());
+          return false;
+        });
+    return allMarkers.get();
+  }
+
+  /** Returns the largest timestamp of a record, or {@code UNKNOWN_TIME} for a too long scan. */
+  private long scanMaxTimestamp(Map<Integer, Long> endOffsets) throws IOException {
+    var maxTimestamp = new LongAccumulator(Math::max, NO_TIME);
+    boolean complete =
+        scanBatches(
+            selectLogStarts(endOffsets.keySet()),
+            endOffsets,
+            MAX_SCANNED_BATCH_BYTES,
+            (partition, batch) -> {
+              if (batch.nextOffset() > getOffset(endOffsets, partition)) {
+                maxTimestamp.accumulate(
+                    findMaxTime(partition, batch, endOffsets, (_, record) -> record.timestamp()));
+              } else if (!batch.isControlBatch()) {
+                maxTimestamp.accumulate(batch.maxTimestamp());
+              }
+              return true;
+            });
+    return complete ? maxTimestamp.get() : UNKNOWN_TIME;
   }
 
   /** Returns the largest time that one of the {@code truncatedPartitions} starts with. */
   private long readMaxFirstTime(
       Set<Integer> truncatedPartitions, ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
-    var endOffsets = new HashMap<>(stableOffsets);
-    endOffsets.keySet().retainAll(truncatedPartitions);
-    return scanMaxTime(endOffsets, timeFunction, true);
+    Map<Integer, Long> startOffsets = selectLogStarts(truncatedPartitions);
+    var searches = new HashMap<Integer, CommittedRecordSearch>();
+    startOffsets.forEach(
+        (partition, offset) ->
+            searches.put(
+                partition,
+                new CommittedRecordSearch(
+                    offset, NO_TIME + 1, record -> timeFunction.applyAsLong(partition, record))));
+    boolean complete =
+        scanBatches(
+            startOffsets,
+            stableOffsets,
+            MAX_SCANNED_BATCH_BYTES,
+            (partition, batch) -> {
+              CommittedRecordSearch search = requireNonNull(searches.get(partition));
+              search.visitBatch(batch);
+              return !search.isComplete();
+            });
+    return searches.values().stream()
+        .flatMap(search -> search.getMatch().stream())
+        .mapToLong(CommittedRecordSearch.Match::time)
+        .reduce(complete ? NO_TIME : UNKNOWN_TIME, Math::max);
   }
 
   /**
    * Returns the largest time from each partition's log start to {@code endOffsets}, or {@code
    * UNKNOWN_TIME} if it has stopped at {@link #MAX_SCANNED_BYTES}. No index has the times in the
    * values, and any one record can be ahead of all later ones.
-   *
-   * @param firstOnly true to read each partition only up to its first time
    */
   private long scanMaxTime(
-      Map<Integer, Long> endOffsets,
-      ToLongBiFunction<Integer, Record> timeFunction,
-      boolean firstOnly)
+      Map<Integer, Long> endOffsets, ToLongBiFunction<Integer, Record> timeFunction)
       throws IOException {
-    var startOffsets = new HashMap<>(logStartOffsets);
-    startOffsets.keySet().retainAll(endOffsets.keySet());
-    var byteCount = new AtomicLong();
     var maxTime = new LongAccumulator(Math::max, NO_TIME);
+    boolean complete =
+        scanBatches(
+            selectLogStarts(endOffsets.keySet()),
+            endOffsets,
+            MAX_SCANNED_BYTES,
+            (partition, batch) -> {
+              maxTime.accumulate(findMaxTime(partition, batch, endOffsets, timeFunction));
+              return true;
+            });
+    return complete ? maxTime.get() : UNKNOWN_TIME;
+  }
+
+  /** Returns the largest time of the records of {@code batch} before {@code endOffsets}. */
+  private long findMaxTime(
+      int partition,
+      RecordBatch batch,
+      Map<Integer, Long> endOffsets,
+      ToLongBiFunction<Integer, Record> timeFunction) {
+    long maxTime = NO_TIME;
+    for (Record record : batch) {
+      if (!batch.isControlBatch()
+          && record.offset() >= getOffset(logStartOffsets, partition)
+          && record.offset() < getOffset(endOffsets, partition)) {
+        maxTime = Math.max(maxTime, timeFunction.applyAsLong(partition, record));
+      }
+    }
+    return maxTime;
+  }
+
+  /**
+   * Returns false if the batches after which {@code visitor} has continued exceed {@code maxBytes},
+   * at which it stops.
+   */
+  private boolean scanBatches(
+      Map<Integer, Long> startOffsets,
+      Map<Integer, Long> endOffsets,
+      long maxBytes,
+      BiPredicate<Integer, RecordBatch> visitor)
+      throws IOException {
+    var byteCount = new AtomicLong();
     scanner.scanBatches(
         startOffsets,
         endOffsets,
-        (partition, batch) -> {
-          if (byteCount.get() > MAX_SCANNED_BYTES) {
-            return false;
-          }
-          for (Record record : batch) {
-            boolean included =
-                !batch.isControlBatch()
-                    && record.offset() >= getOffset(startOffsets, partition)
-                    && record.offset() < getOffset(endOffsets, partition);
-            long time = included ? timeFunction.applyAsLong(partition, record) : NO_TIME;
-            maxTime.accumulate(time);
-            if (firstOnly && time != NO_TIME) {
-              return false;
-            }
-          }
-          byteCount.addAndGet(batch.sizeInBytes());
-          return true;
-        });
-    return byteCount.get() <= MAX_SCANNED_BYTES ? maxTime.get() : UNKNOWN_TIME;
+        (partition, batch) ->
+            byteCount.get() <= maxBytes
+                && visitor.test(partition, batch)
+                && byteCount.addAndGet(batch.sizeInBytes()) <= maxBytes);
+    return byteCount.get() <= maxBytes;
+  }
+
+  private Map<Integer, Long> selectLogStarts(Set<Integer> selected) {
+    var offsets = new HashMap<>(logStartOffsets);
+    offsets.keySet().retainAll(selected);
+    return offsets;
   }
 
   private static long getOffset(Map<Integer, Long> offsets, int partition) {

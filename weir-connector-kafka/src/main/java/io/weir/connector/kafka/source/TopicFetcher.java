@@ -94,7 +94,7 @@ public final class TopicFetcher {
     this.bounded = bounded;
     this.committer =
         new OffsetCommitter(topic, group, context, this::admitCommit, this::getReadOffsets);
-    this.updater = new CursorUpdater(topic, group, readsTombstones);
+    this.updater = new CursorUpdater(topic, group, readsTombstones, context.memoryBytes());
     // The end offsets that bound a tombstone's age must be the leader's.
     this.rack = new RackPreference(readsTombstones ? "" : context.replicaZone());
     this.fetchBytes = Math.clamp(context.memoryBytes() / 3, MIN_FETCH_BYTES, MAX_FETCH_BYTES);
@@ -180,6 +180,10 @@ public final class TopicFetcher {
 
   Runnable createCommitCallback() {
     return committer.createCommitCallback();
+  }
+
+  void requestGapReports() {
+    updater.requestGapReports();
   }
 
   void requestFairReads() {

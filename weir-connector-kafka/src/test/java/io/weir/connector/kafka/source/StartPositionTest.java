@@ -16,14 +16,19 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resolves starts in a topic whose timestamps are out of order, and whose partition 2 is empty. */
 @Tag("process")
@@ -82,6 +87,86 @@ final class StartPositionTest {
       assertThat(resolveOffsets("1970-01-01T00:00:08Z")).containsExactly(4L, 2L, 0L);
       producer.abortTransaction();
     }
+  }
+
+  /** Markers have the broker's time, which is far ahead of these timestamps. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void startsAtTheFirstCommittedRecordOfATime(long seed) throws IOException {
+    var random = new Random(seed);
+    try (var first = kafka.createProducer(Map.of("transactional.id", topic + "-1"));
+        var second = kafka.createProducer(Map.of("transactional.id", topic + "-2"))) {
+      var producers = List.of(first, second);
+      producers.forEach(KafkaProducer::beginTransaction);
+      for (long time = 10_000; time < 16_000; time += 100) {
+        var producer = producers.get(random.nextInt(2));
+        long timestamp = time + random.nextInt(500);
+        var _ = producer.send(new ProducerRecord<>(topic, 2, timestamp, null, "" + timestamp));
+        if (random.nextInt(3) > 0) {
+          producer.flush();
+        }
+        if (random.nextInt(4) == 0) {
+          producer.flush();
+          if (random.nextBoolean()) {
+            producer.commitTransaction();
+          } else {
+            producer.abortTransaction();
+          }
+          producer.beginTransaction();
+        }
+      }
+      producers.forEach(KafkaProducer::commitTransaction);
+    }
+    appendRecords(2, 17_000);
+    var committed =
+        kafka.readCommitted(topic).stream().filter(record -> record.partition() == 2).toList();
+
+    for (long time = 10_000; time <= 17_000; time += 500) {
+      long minTimestamp = time;
+      long expectedOffset =
+          committed.stream()
+              .filter(record -> record.timestamp() >= minTimestamp)
+              .findFirst()
+              .orElseThrow()
+              .offset();
+      List<Long> offsets = resolveOffsets(Instant.ofEpochMilli(time).toString());
+
+      assertThat(offsets.get(2)).as("time=%d", time).isEqualTo(expectedOffset);
+      assertThat(source.fetchMaxSkippedTime(offsets, null, 0))
+          .as("time=%d", time)
+          .isBetween(
+              committed.stream()
+                  .filter(record -> record.offset() < expectedOffset)
+                  .mapToLong(ConsumerRecord::timestamp)
+                  .reduce(6000, Math::max),
+              16_500L);
+    }
+  }
+
+  @Test
+  void boundsRemovedRecordsByTheFirstCommittedOne() throws IOException {
+    appendRecords(2, 5000);
+    try (var producer = kafka.createProducer(Map.of("transactional.id", topic))) {
+      producer.beginTransaction();
+      var _ = producer.send(new ProducerRecord<>(topic, 2, 100L, null, "100"));
+      producer.flush();
+      producer.abortTransaction();
+    }
+    appendRecords(2, 5001);
+    assertThat(kafka.readCommitted(topic)).hasSize(8);
+    kafka.deleteRecords(topic, 2, 1);
+
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 1L), null, 0)).isEqualTo(5001);
+  }
+
+  @Test
+  void knowsNoBoundIfASkippedRecordFailsItsDecoder() throws IOException {
+    try (var producer = kafka.createProducer(Map.of())) {
+      var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, "no number"));
+    }
+
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 1L), time -> time, 0))
+        .isEqualTo(Long.MAX_VALUE);
   }
 
   @Test

@@ -89,6 +89,9 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
     join.versions.findValues(keys, times, versions);
     for (int index = 0; index < count; index++) {
       current.copyFrom(records[index]);
+      if (join.missing.needsCheck(times[index], versions[index])) {
+        join.missing.checkLookup(keys.getKey(index), times[index]);
+      }
       function.joinRecord(values[index], versions[index], this);
     }
     current.copyFrom(interrupted);

@@ -55,6 +55,7 @@ public final class JoinRelocation {
           .forEach(index -> addOwnRecords(snapshot.blobs().get(index).readBytes(), sorter));
       var writer = new SnapshotWriter(0, storage);
       ReplacedVersions.copySection(restored, writer);
+      MissingVersions.copySection(restored, writer);
       result.add(finishSnapshot(writer, state.minLookupTime(), List.of(), snapshot.keyedState()));
     }
     result.add(mergeRecords(sorter));

@@ -20,6 +20,7 @@ import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
+import io.weir.runtime.record.VersionGap;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
@@ -52,6 +53,7 @@ public final class TemporalJoinOperator implements Operator {
   final CurrentRecord current;
   final TemporalJoinFunction<Object, Object, Object> function;
   final VersionTable versions;
+  final MissingVersions missing;
   private final TaskSignals signals;
   private final Scheduler scheduler;
   private final Emitter output;
@@ -112,6 +114,7 @@ public final class TemporalJoinOperator implements Operator {
     this.outputTimeLimit = new OutputTimeLimit(latenessMillis);
     List<RestoredState.Section<State>> sections =
         context.restored().readSections(SECTION, State.class);
+    missing = new MissingVersions(context, node, versions, sections.isEmpty());
     minLookupTime =
         sections.stream()
             .mapToLong(section -> section.value().minLookupTime())
@@ -204,6 +207,7 @@ public final class TemporalJoinOperator implements Operator {
       batchJoin.run();
       recordTime = time;
     } else {
+      missing.checkKeys(time);
       versionTime = time;
     }
     startPass();
@@ -226,6 +230,11 @@ public final class TemporalJoinOperator implements Operator {
   @Override
   public boolean prepareSnapshot() {
     return passTime != releasedTime;
+  }
+
+  /** Takes the gaps that the sources of this region have announced. */
+  public void addGaps(List<VersionGap> gaps) {
+    missing.addGaps(gaps);
   }
 
   /** Returns the log time below which a record is joined without waiting. */
@@ -260,6 +269,7 @@ public final class TemporalJoinOperator implements Operator {
     }
     waiting.writeRecords(snapshot, blobIndexes);
     replaced.writeSnapshot(snapshot, versionTime);
+    missing.writeSnapshot(snapshot, minLookupTime);
     snapshot.putSection(SECTION, State.class, new State(minLookupTime, blobIndexes));
   }
 
@@ -294,10 +304,12 @@ public final class TemporalJoinOperator implements Operator {
   private void joinRecords(RecordCursor cursor, long logTime) {
     for (int count = 0; count < RECORDS_PER_CALL && cursor.advance(); count++) {
       if (current.logTime < logTime) {
-        function.joinRecord(
-            valueCodec.readValue(cursor.getValue()),
-            versions.findValue(cursor.getKey(), getLookupTime(current)),
-            output);
+        long lookupTime = getLookupTime(current);
+        Object version = versions.findValue(cursor.getKey(), lookupTime);
+        if (missing.needsCheck(lookupTime, version)) {
+          missing.checkLookup(cursor.getKey(), lookupTime);
+        }
+        function.joinRecord(valueCodec.readValue(cursor.getValue()), version, output);
       } else {
         cursor.copyRecord(waiting.getTail());
       }

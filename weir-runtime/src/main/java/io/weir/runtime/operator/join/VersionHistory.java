@@ -27,6 +27,9 @@ final class VersionHistory {
   private static final int OVERHEAD_BYTES = 160;
   private static final int INDEX_ENTRY_BYTES = 12;
 
+  /** The last version whose log time is at most a lookup's time, and the one after it. */
+  record Neighbors(@Nullable Version current, @Nullable Version next) {}
+
   final StateKey key;
   private final VersionStorage storage;
 
@@ -114,6 +117,18 @@ final class VersionHistory {
     lookupBytes = version.estimateValueBytes();
     lookups.putValue(lookupKey, version.logTime, untilTime, value);
     return value;
+  }
+
+  Neighbors findNeighbors(long time) {
+    int index = findSegmentIndex(time);
+    VersionSegment segment = getSegment(index);
+    int count = segment.countVersionsThrough(time);
+    Version current = count == 0 ? null : segment.versions.get(count - 1);
+    if (count < segment.versions.size()) {
+      return new Neighbors(current, segment.versions.get(count));
+    }
+    return new Neighbors(
+        current, index + 1 < segmentCount ? getSegment(index + 1).versions.getFirst() : null);
   }
 
   /** Returns the last version of {@code origin} below {@code logTime}, even if it is pruned. */

@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A temporal join's versions: keyed state behind a write-through cache of histories. */
@@ -73,6 +75,14 @@ final class VersionTable {
   @Nullable Object findValue(StateKey key, long time) {
     Object value = lookups.findValue(key, time);
     return value != RecentLookups.MISS ? value : findInHistory(key, time);
+  }
+
+  VersionHistory.Neighbors findNeighbors(StateKey key, long time) {
+    VersionHistory history = getHistory(key);
+    long previousBytes = history.estimateHeapBytes();
+    VersionHistory.Neighbors neighbors = history.findNeighbors(time);
+    accountChange(history, previousBytes);
+    return neighbors;
   }
 
   private @Nullable Object findInHistory(StateKey key, long time) {
@@ -164,6 +174,19 @@ final class VersionTable {
           }
         });
     affected.forEach(key -> new VersionHistory(key, storage).applyResets(resets));
+  }
+
+  /** Scans the table for a key whose history matches {@code filter}. */
+  @Nullable StateKey findKey(Predicate<VersionHistory> filter) {
+    var match = new AtomicReference<@Nullable StateKey>();
+    storage.visitKeys(
+        key -> {
+          var history = new VersionHistory(key, storage);
+          if (filter.test(history)) {
+            match.set(history.key);
+          }
+        });
+    return match.get();
   }
 
   private VersionHistory loadHistory(StateKey key) {

@@ -10,9 +10,13 @@ import java.util.TreeMap;
  *
  * @param maxTimeBySource the highest log time of each source with {@link SequentialPartitions}
  * @param waits the further limits for full buffers
+ * @param announcements the gaps in the logs of versions
  */
 public record BacklogLimits(
-    Map<String, Limit> limitBySource, Map<String, Long> maxTimeBySource, BufferWaits waits) {
+    Map<String, Limit> limitBySource,
+    Map<String, Long> maxTimeBySource,
+    BufferWaits waits,
+    GapAnnouncements announcements) {
   /** The identity of {@link #mergeWith}. */
   public static final BacklogLimits NONE = new BacklogLimits(Map.of());
 
@@ -35,8 +39,17 @@ public record BacklogLimits(
     this(limitBySource, Map.of(), BufferWaits.NONE);
   }
 
+  public BacklogLimits(
+      Map<String, Limit> limitBySource, Map<String, Long> maxTimeBySource, BufferWaits waits) {
+    this(limitBySource, maxTimeBySource, waits, GapAnnouncements.NONE);
+  }
+
+  public BacklogLimits withAnnouncements(GapAnnouncements newAnnouncements) {
+    return new BacklogLimits(limitBySource, maxTimeBySource, waits, newAnnouncements);
+  }
+
   public BacklogLimits withWaits(BufferWaits newWaits) {
-    return new BacklogLimits(limitBySource, maxTimeBySource, newWaits);
+    return new BacklogLimits(limitBySource, maxTimeBySource, newWaits, announcements);
   }
 
   Limit getLimit(String sourceId) {
@@ -51,6 +64,10 @@ public record BacklogLimits(
     other.limitBySource.forEach((id, limit) -> merged.merge(id, limit, Limit::mergeWith));
     var maxTimes = new TreeMap<>(maxTimeBySource);
     other.maxTimeBySource.forEach((id, time) -> maxTimes.merge(id, time, Math::max));
-    return new BacklogLimits(merged, maxTimes, waits.mergeWith(other.waits));
+    return new BacklogLimits(
+        merged,
+        maxTimes,
+        waits.mergeWith(other.waits),
+        announcements.mergeWith(other.announcements));
   }
 }

@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
@@ -354,6 +355,16 @@ final class LimitedReader implements SourceReader<Object> {
       if (admitOffset(partition, nextOffset)) {
         output.advanceOffset(partition, nextOffset);
       }
+    }
+
+    @Override
+    public void reportGaps(int partition, LogGaps gaps) {
+      output.reportGaps(partition, gaps);
+    }
+
+    @Override
+    public void reportKeys(int partition, long startOffset, List<byte[]> keys) {
+      output.reportKeys(partition, startOffset, keys);
     }
 
     @Override

@@ -3,6 +3,8 @@ package io.weir.runtime.operator.source;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.EventTime;
+import io.weir.api.connector.KeyDecoder;
+import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -20,6 +22,7 @@ import io.weir.runtime.operator.join.TemporalJoinOperator;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
+import io.weir.runtime.record.VersionGap;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,7 +51,13 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final TimestampFloor floor;
   private final BacklogAlignment alignment;
   private final RecordDeferral deferral;
+  private final SourceGaps gaps;
+
+  /** Null unless tombstones delete keys. */
+  private final @Nullable KeyDecoder<?> keyDecoder;
+
   private final int parallelism;
+  private final boolean feedsVersions;
   private final boolean readsInput;
   private final boolean alignsPartitions;
 
@@ -93,6 +102,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.deferral = new RecordDeferral(context.scheduler(), context.wakeUp());
     this.parallelism = context.vertex().parallelism();
     this.alignsPartitions = setup.rules().alignment().alignsPartitions();
+    this.keyDecoder = setup.rules().deletesKeys() ? read.source().getKeyDecoder() : null;
+    this.feedsVersions = setup.rules().feedsVersions();
+    this.gaps = new SourceGaps(context, feedsVersions, this::getPartition);
     Supplier<SourceReader<Object>> readerFactory = () -> createReader(read);
     this.shared =
         context.isSharedSource() ? new SharedSource(context, readerFactory, partitions) : null;
@@ -201,12 +213,13 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
 
   @Override
   public boolean shouldDeferRecord(int partition, long timestamp) {
-    return deferral.shouldDefer(Math.max(timestamp, getPartition(partition).logTime));
+    return !gaps.awaitsRecords(partition)
+        && deferral.shouldDefer(Math.max(timestamp, getPartition(partition).logTime));
   }
 
   @Override
   public boolean shouldPausePartition(int partition) {
-    return getPartition(partition).logTime > leadLimit;
+    return getPartition(partition).logTime > leadLimit && !gaps.awaitsRecords(partition);
   }
 
   /** Pauses the partitions whose log time exceeds {@code limit}. */
@@ -243,6 +256,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (record.partition != lastPartition.index) {
       lastPartition = getPartition(record.partition);
     }
+    gaps.observeRecord(lastPartition, record);
     return lastPartition.skipRecord(record) || emitter.emitRecord(lastPartition, record, decoder);
   }
 
@@ -250,12 +264,27 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   public boolean emitRecords(SourceCursor cursor, SourceRecord record, Decoder<Object> decoder)
       throws IOException {
     SourcePartition partition = getPartition(record.partition);
-    return emitter.emitRecords(partition, partition.filterCursor(cursor, record), record, decoder);
+    SourceCursor observed =
+        gaps.wrapCursor(partition, partition.filterCursor(cursor, record), record);
+    return emitter.emitRecords(partition, observed, record, decoder);
   }
 
   @Override
   public void advanceOffset(int partition, long nextOffset) {
+    gaps.observePosition(getPartition(partition), nextOffset);
     getPartition(partition).nextOffset = nextOffset;
+  }
+
+  @Override
+  public void reportGaps(int partition, LogGaps logGaps) {
+    gaps.addGaps(getPartition(partition), logGaps);
+  }
+
+  @Override
+  public void reportKeys(int partition, long startOffset, List<byte[]> keys) {
+    if (keyDecoder != null) {
+      gaps.addKeys(getPartition(partition), startOffset, keys, keyDecoder);
+    }
   }
 
   @Override
@@ -283,6 +312,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public boolean needsSnapshot() {
     return partitionAwaitsSnapshot
+        || gaps.awaitsAcknowledgment()
         || (wallClock != null && wallClock.needsSnapshot())
         || (shared != null && shared.needsSnapshot())
         || (sequential != null && sequential.needsSnapshot())
@@ -319,6 +349,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     storedJumps.writeRuns(partitions, snapshot);
     emitter.spilled.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
+    gaps.writeSnapshot(snapshot);
     if (wallClock != null) {
       wallClock.writeSnapshot(snapshot);
     }
@@ -381,6 +412,18 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (sequential != null) {
       sequential.setSharedTime(
           limits.maxTimeBySource().getOrDefault(context.vertex().id(), Times.UNKNOWN));
+    }
+  }
+
+  /** Returns the gaps that the joins have not acknowledged. */
+  public List<VersionGap> listAnnouncedGaps() {
+    return gaps.listAnnouncedGaps();
+  }
+
+  /** Takes the announcements in the trigger of {@code checkpointId}. */
+  public void applyAnnouncements(long checkpointId, GapAnnouncements announcements) {
+    if (gaps.applyAnnouncements(checkpointId, announcements)) {
+      updateTime();
     }
   }
 
@@ -463,9 +506,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
         .toList();
   }
 
-  /** Returns the log time of the slowest unfinished partition. */
+  /** Returns the log time of the slowest unfinished partition, or that of an earlier gap. */
   public long findMinLogTime() {
-    long minimum = Times.END;
+    long minimum = gaps.findTimeLimit();
     for (SourcePartition partition : partitions) {
       minimum = partition.finished ? minimum : Math.min(minimum, partition.logTime);
     }
@@ -480,6 +523,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
                 context.wakeUp());
     if (!alignsPartitions) {
       created.requestFairReads();
+    }
+    if (feedsVersions) {
+      created.requestGapReports();
     }
     return created;
   }
@@ -497,6 +543,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   private void updateTime() {
+    gaps.closeGaps();
     if (!emitter.spilled.hasDecidedRecords()) {
       long confirmedTime =
           eventTime.fixedPartitions() ? Times.END : discovery.confirmTime(time, findMinLogTime());

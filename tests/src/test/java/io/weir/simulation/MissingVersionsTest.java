@@ -1,0 +1,311 @@
+package io.weir.simulation;
+
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_DROPPED_STATE;
+import static io.weir.protocol.job.RuntimeParameters.ALLOW_PARTIAL_RESULTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.Aggregation;
+import io.weir.api.DataStream;
+import io.weir.api.EventTime;
+import io.weir.api.Windows;
+import io.weir.api.connector.StartPosition;
+import io.weir.api.function.TemporalJoinFunction;
+import io.weir.simulation.CompactedLog.Entry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A temporal join publishes only the rows of a run over the complete log of its versions. */
+@Tag("simulation")
+final class MissingVersionsTest {
+  private static final String ERROR = "--allow-partial-results=join:versions";
+  private static final int KEY_COUNT = 8;
+
+  record Row(int reading, int version) {}
+
+  /** When the log loses records that the job has to read. */
+  private enum Trigger {
+    SUBMISSION,
+    STOP,
+    REWIND
+  }
+
+  @TempDir Path directory;
+  private final Map<String, String> parameters = new HashMap<>();
+  private UpdateScenario scenario;
+  private CompactedLog readings;
+  private CompactedLog versions;
+  private Random random;
+  private Trigger trigger;
+
+  /** The rows that the job has published before a rewind. */
+  private int earlierRowCount;
+
+  @SeededTest(seedCount = 24)
+  void publishesNoRowWithALostVersion(long seed) {
+    createScenario(seed);
+    versions.fetchSize = 1 + random.nextInt(20);
+    loseVersions(true);
+    appendEntries(20, true);
+    List<String> nodeIds = List.copyOf(scenario.cluster.nodes.keySet());
+    scenario.cluster.restartNode(nodeIds.get(random.nextInt(nodeIds.size())), 300);
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+    scenario.advanceClock(2000);
+
+    assertThat(readRows()).isSubsetOf(computeRows());
+    if (!hasAllRows()) {
+      assertThat(hasFailed()).isTrue();
+      parameters.put(ALLOW_PARTIAL_RESULTS, "join:versions");
+      assertThat(scenario.updateJob(parameters)).isCompleted();
+      scenario.waitUntil(this::hasAllRows);
+    }
+  }
+
+  @SeededTest(seedCount = 9)
+  void joinsTheRecordsThatAreNewerThanTheGaps(long seed) {
+    createScenario(seed);
+    versions.fetchSize = 1 + random.nextInt(20);
+    loseVersions(false);
+    appendEntries(30, true);
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(computeRows());
+  }
+
+  /** The job reads the gaps, the readings and the later versions in one backlog. */
+  @SeededTest(seedCount = 4)
+  void joinsABacklogWithTheVersionsThatHaveSurvivedTheCompaction(long seed) {
+    createScenario(seed);
+    appendEntries(40, false);
+    appendAllKeys();
+    versions.compactLog(true);
+    appendEntries(60, true);
+    appendHeartbeats();
+    scenario.submitJob(parameters);
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(computeRows());
+  }
+
+  @SeededTest(seedCount = 4)
+  void keepsNoKeyWhoseTombstoneHasExpiredDuringAStop(long seed) {
+    createScenario(seed);
+    scenario.submitJob(parameters);
+    appendAllKeys();
+    scenario.advanceClock(2000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    versions.appendEntry(CompactedLog.TOMBSTONE, 3);
+    for (int count = 0; count < 5; count++) {
+      appendHeartbeat();
+    }
+    versions.compactLog(true);
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    readings.appendEntry(0, 3);
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).isEmpty();
+    assertThat(scenario.cluster.listRecords())
+        .flatMap(record -> record.errors())
+        .anyMatch(failure -> failure.error().message().contains("no longer has key=3"));
+  }
+
+  @SeededTest(seedCount = 2)
+  void withholdsTheWindowsThatRetentionHasCutInASourceOfVersions(long seed) {
+    createScenario(seed);
+    parameters.put("windows", "true");
+    versions.decodesKeys = false;
+    appendEntries(100, true);
+    appendHeartbeats();
+    scenario.submitJob(parameters);
+    scenario.waitUntil(this::hasAllRows);
+    scenario.advanceClock(2000);
+    var completeWindows = scenario.readRows("windows");
+    while (versions.fetchStartRanges(StartPosition.earliest()).stream()
+        .anyMatch(range -> range.startOffset() < 3)) {
+      versions.truncateLog(false);
+    }
+
+    assertThat(rewindJob("join,window").exceptionNow()).hasMessageContaining(ERROR);
+    parameters.put(ALLOW_PARTIAL_RESULTS, "join:versions");
+    assertThat(rewindJob("join,window")).isCompleted();
+    scenario.waitUntil(this::hasAllRows);
+    scenario.advanceClock(2000);
+
+    assertThat(scenario.readRows("windows"))
+        .hasSizeGreaterThan(completeWindows.size())
+        .isSubsetOf(completeWindows);
+  }
+
+  private void createScenario(long seed) {
+    scenario = new UpdateScenario(seed, directory, (_, builder) -> buildGraph(builder));
+    scenario.cluster.expectedErrors.add(ERROR);
+    random = scenario.queue.random;
+    readings = new CompactedLog(scenario.queue);
+    versions = new CompactedLog(scenario.queue);
+    trigger = Trigger.values()[(int) (seed % Trigger.values().length)];
+    parameters.put("broadcast", Boolean.toString(random.nextBoolean()));
+    if (random.nextInt(3) == 0) {
+      parameters.put(UpdateScenario.REGION_PARAMETER, "copies");
+    }
+  }
+
+  /** Leaves a job that is about to read a log with gaps. */
+  private void loseVersions(boolean hasReadings) {
+    if (trigger != Trigger.SUBMISSION) {
+      scenario.submitJob(parameters);
+      appendEntries(20, hasReadings);
+    }
+    if (trigger == Trigger.STOP) {
+      assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    }
+    appendEntries(5 + random.nextInt(40), hasReadings);
+    if (!hasReadings) {
+      appendAllKeys();
+    }
+    if (trigger == Trigger.REWIND) {
+      appendHeartbeat();
+      scenario.waitUntil(this::hasAllRows);
+      scenario.advanceClock(2000);
+    }
+    int removal = trigger == Trigger.STOP ? 0 : random.nextInt(3);
+    if (removal < 2) {
+      versions.compactLog(hasReadings);
+    }
+    if (removal > 0) {
+      versions.truncateLog(trigger == Trigger.SUBMISSION || !hasReadings);
+    }
+    switch (trigger) {
+      case SUBMISSION -> scenario.submitJob(parameters);
+      case STOP -> assertThat(scenario.updateJob(parameters)).isCompleted();
+      case REWIND -> assertThat(rewindJob("join")).isCompleted();
+    }
+  }
+
+  private CompletableFuture<?> rewindJob(String droppedIds) {
+    earlierRowCount = readRows().size();
+    var request = new HashMap<>(parameters);
+    request.put(ALLOW_DROPPED_STATE, droppedIds);
+    return scenario.callLeader(
+        leader ->
+            leader.rewindJob(
+                "job", spec -> spec.withParameters(request), StartPosition.earliest(), false));
+  }
+
+  private void appendEntries(int count, boolean hasReadings) {
+    for (int index = 0; index < count; index++) {
+      int key = random.nextInt(KEY_COUNT);
+      int draw = random.nextInt(12);
+      if (draw < 3 && hasReadings) {
+        readings.appendEntry(readings.history.size(), key);
+      } else if (draw == 3) {
+        versions.appendEntry(CompactedLog.INVISIBLE, key);
+      } else {
+        versions.appendEntry(draw == 4 ? CompactedLog.TOMBSTONE : versions.history.size(), key);
+      }
+      scenario.advanceClock(1 + random.nextInt(30));
+    }
+  }
+
+  private void appendAllKeys() {
+    for (int key = 0; key < KEY_COUNT; key++) {
+      versions.appendEntry(versions.history.size(), key);
+    }
+    scenario.advanceClock(10);
+  }
+
+  private void appendHeartbeat() {
+    scenario.advanceClock(10);
+    for (int partition = 0; partition < CompactedLog.PARTITION_COUNT; partition++) {
+      versions.appendEntry(CompactedLog.HEARTBEAT, partition);
+    }
+  }
+
+  private void appendHeartbeats() {
+    for (int partition = 0; partition < CompactedLog.PARTITION_COUNT; partition++) {
+      readings.appendEntry(CompactedLog.HEARTBEAT, partition);
+      versions.appendEntry(CompactedLog.HEARTBEAT, partition);
+    }
+    scenario.queue.scheduleAfterMillis(500, this::appendHeartbeats);
+  }
+
+  private void buildGraph(UpdateScenario.Builder builder) {
+    var time = EventTime.<Entry>ofLogTime().withoutJumpConfirmation();
+    var input = builder.graph.readFrom("readings", readings, time).keyBy(Integer.class, Entry::key);
+    DataStream<Entry> table =
+        builder.graph.readFrom(
+            "versions",
+            versions,
+            builder.isEnabled("windows") ? time.withTombstonesAsHeartbeats() : time);
+    builder.writeRows(table, "copies", Entry.class);
+    if (builder.isEnabled("windows")) {
+      table =
+          table
+              .keyBy(Integer.class, entry -> entry.key() % CompactedLog.PARTITION_COUNT)
+              .window(Windows.tumbling(Duration.ofMillis(500)))
+              .aggregate(Aggregation.count())
+              .<Entry>process(
+                  "window",
+                  Entry.class,
+                  (window, count, context) ->
+                      context.emit(new Entry(count.intValue(), context.getKey(), window.start())));
+      builder.writeRows(table, "windows", Entry.class);
+    }
+    var keyed = table.keyBy(Integer.class, Entry::key);
+    TemporalJoinFunction<Entry, Entry, Row> function =
+        (reading, version, output) ->
+            output.emit(new Row(reading.id(), version == null ? -1 : version.id()));
+    builder.writeRows(
+        builder.isEnabled("broadcast")
+            ? input.joinBroadcast("join", keyed, Row.class, function)
+            : input.joinTemporal("join", keyed, Row.class, function),
+        "rows",
+        Row.class);
+  }
+
+  private List<Row> computeRows() {
+    return readings.history.stream()
+        .filter(reading -> reading.id() >= 0)
+        .map(
+            reading ->
+                new Row(
+                    reading.id(),
+                    versions.history.stream()
+                        .filter(version -> version.key() == reading.key())
+                        .filter(version -> version.timestamp() <= reading.timestamp())
+                        .mapToInt(Entry::id)
+                        .filter(id -> id >= CompactedLog.TOMBSTONE)
+                        .reduce(-1, (_, later) -> later)))
+        .toList();
+  }
+
+  private List<Row> readRows() {
+    return scenario.readRows("rows").stream()
+        .map(
+            row ->
+                new Row(Integer.parseInt(row.get("reading")), Integer.parseInt(row.get("version"))))
+        .toList();
+  }
+
+  private boolean hasAllRows() {
+    return readRows().size() - earlierRowCount >= computeRows().size();
+  }
+
+  private boolean hasFailed() {
+    return scenario.cluster.listRecords().stream()
+        .flatMap(record -> record.errors().stream())
+        .anyMatch(failure -> failure.error().message().contains(ERROR));
+  }
+}

@@ -1,0 +1,19 @@
+package io.weir.api.connector;
+
+/**
+ * Unread offsets of one partition whose records the log has removed. When compaction removes a
+ * record, it has also removed all earlier ones of that key.
+ *
+ * @param firstOffset the first missing offset
+ * @param lastOffset the last missing offset. Those in between may be present.
+ * @param endOffset the records that have replaced the missing ones are before this offset
+ * @param intactOffset each record that the reader emits from this offset on was still in the log
+ *     once those offsets were missing, so no later record of its key is missing. It is 0 if that
+ *     holds for all records since the start of the log.
+ */
+public record LogGaps(long firstOffset, long lastOffset, long endOffset, long intactOffset) {
+  /**
+   * The limit of {@link SourceOutput#reportKeys}, whose hashes a checkpoint sends to each worker.
+   */
+  public static final int MAX_KEY_COUNT = 1 << 18;
+}

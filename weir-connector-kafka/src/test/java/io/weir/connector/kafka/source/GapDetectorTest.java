@@ -1,0 +1,142 @@
+package io.weir.connector.kafka.source;
+
+import static io.weir.connector.kafka.FakeBroker.createBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.connector.LogGaps;
+import io.weir.connector.kafka.FakeBroker;
+import io.weir.connector.kafka.TestReader;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The log has the offsets 0 to 7, and each response has one batch. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class GapDetectorTest {
+  private static final long END_OFFSET = 8;
+
+  @AutoClose private final FakeBroker broker = new FakeBroker(1);
+
+  GapDetectorTest() throws Exception {
+    broker.setRecordCount(END_OFFSET);
+  }
+
+  @Test
+  void reportsNothingInACompleteLog() throws Exception {
+    assertThat(readGaps(0)).isEmpty();
+  }
+
+  @Test
+  void confirmsTheEarlierRecordsIfASecondReadFindsThem() throws Exception {
+    broker.batches = offset -> offset == 2 || offset == 3 ? null : createBatch(offset, 0);
+
+    assertThat(readGaps(0))
+        .containsExactly(new LogGaps(2, 3, END_OFFSET, 2), new LogGaps(2, 3, END_OFFSET, 0));
+    assertThat(readGaps(1).getLast()).isEqualTo(new LogGaps(2, 3, END_OFFSET, 1));
+  }
+
+  @Test
+  void confirmsNoEarlierRecordIfTheCleanerRunsDuringTheRead() throws Exception {
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          var fetch = (FetchRequest) request;
+          if (fetch.data().topics().getFirst().partitions().getFirst().fetchOffset() == 2) {
+            broker.batches = offset -> offset == 0 || offset == 4 ? null : createBatch(offset, 0);
+          }
+          return broker.fetchRecords(fetch);
+        });
+
+    assertThat(readGaps(0)).containsExactly(new LogGaps(4, 4, END_OFFSET, 4));
+  }
+
+  @Test
+  void findsTheMissingOffsetsInsideABatch() throws Exception {
+    var builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(1024), Compression.gzip().build(), TimestampType.CREATE_TIME, 0);
+    for (long offset : List.of(0L, 2L, 3L, 6L, 7L)) {
+      builder.appendWithOffset(offset, 0, null, new byte[1]);
+    }
+    MemoryRecords batch = builder.build();
+    broker.batches = _ -> batch;
+
+    assertThat(readGaps(0)).containsExactly(new LogGaps(1, 5, END_OFFSET, 0));
+  }
+
+  @Test
+  void reportsTheOffsetsBeforeTheStartOfTheLog() throws Exception {
+    broker.batches = offset -> offset < 3 ? null : createBatch(offset, 0);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          var response = broker.fetchRecords((FetchRequest) request);
+          response.responses().getFirst().partitions().getFirst().setLogStartOffset(3);
+          return response;
+        });
+
+    assertThat(readGaps(3)).containsExactly(new LogGaps(0, 2, END_OFFSET, 0));
+  }
+
+  @Test
+  void reportsTheKeysOfTheWholeLogAfterAGapThatFollowsARestore() throws Exception {
+    var setting =
+        new DescribeConfigsResourceResult().setName("delete.retention.ms").setValue("3600000");
+    var result = new DescribeConfigsResult().setConfigs(List.of(setting));
+    broker.handlers.put(
+        ApiKeys.DESCRIBE_CONFIGS,
+        _ -> new DescribeConfigsResponseData().setResults(List.of(result)));
+    broker.serveGroupOffsets(_ -> new OffsetFetchResponsePartitions());
+    var source =
+        TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC)
+            .withKeyDecoder(String.class, (_, _, _) -> "key");
+    broker.batches = GapDetectorTest::createKeyedBatch;
+    broker.setRecordCount(3);
+    String identity;
+    try (var reader = new TestReader(source, 0)) {
+      reader.pollUntil(() -> reader.entries.size() == 3 && reader.reader.getLag() == 0);
+      identity = reader.reader.getLogIdentity(0);
+    }
+    // Offset 4 had a tombstone for the key of offset 1.
+    broker.batches = offset -> offset == 1 || offset == 4 ? null : createKeyedBatch(offset);
+    broker.setRecordCount(6);
+
+    try (var reader = new TestReader(source)) {
+      reader.reader.requestGapReports();
+      reader.restorePartition(3, identity);
+
+      assertThat(reader.readValues(2)).hasSize(2);
+      assertThat(reader.logKeys).containsExactlyInAnyOrder("0", "2", "3", "5");
+    }
+  }
+
+  private static MemoryRecords createKeyedBatch(long offset) {
+    byte[] bytes = Long.toString(offset).getBytes(UTF_8);
+    return MemoryRecords.withRecords(
+        offset, Compression.NONE, 0, new SimpleRecord(0, bytes, bytes));
+  }
+
+  private List<LogGaps> readGaps(long startOffset) throws Exception {
+    var source =
+        TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC);
+    try (var reader = new TestReader(source, startOffset)) {
+      reader.reader.requestGapReports();
+      reader.pollUntil(() -> reader.nextOffsets.getOrDefault(0, 0L) == END_OFFSET);
+      return reader.gaps;
+    }
+  }
+}

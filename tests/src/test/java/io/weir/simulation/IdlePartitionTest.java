@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -336,6 +337,42 @@ final class IdlePartitionTest {
     }
     runFor(8_000);
     assertThat(closedStarts).contains(time / 1000 * 1000);
+  }
+
+  /** Each export has the rows since the previous one, and is written in up to 4 steps. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void acceptsAllRowsOfExportsThatAreWrittenInSteps(int seed) {
+    var random = new Random(seed);
+    sequential = true;
+    startJob(1, 1 + seed % 2);
+    long time = queue.getMillis() - 20_000;
+    for (int index = 0; index < 4; index++) {
+      long exportTime = queue.getMillis();
+      for (int stepCount = random.nextInt(1, 5); stepCount > 0; stepCount--) {
+        long endTime = stepCount == 1 ? exportTime : random.nextLong(time, exportTime + 1);
+        for (; time + 100 <= endTime; time += 100) {
+          partitions.getLast().add(time);
+        }
+        runFor(random.nextInt(100, 4_000));
+      }
+      runFor(10_000);
+      partitions.add(new ArrayList<>());
+    }
+    assertThat(closedStarts).contains(time / 1000 * 1000 - 2_000);
+  }
+
+  @Test
+  void stopsFollowingTheClockAtALaterSequentialPartition() {
+    followsTheClockOnceASequentialPartitionIsLive();
+    for (int index = 0; index < 2; index++) {
+      long startTime = queue.getMillis();
+      partitions.add(new ArrayList<>());
+      runFor(10_000);
+      LongStream.range(0, 100).forEach(row -> partitions.getLast().add(startTime + 100 * row));
+      runFor(5_000);
+      assertThat(closedStarts).contains(startTime / 1000 * 1000 + 8_000);
+    }
   }
 
   @Test

@@ -13,7 +13,8 @@ import java.util.TreeSet;
 /**
  * The time that an idle partition follows if later partitions continue earlier ones, as daily files
  * do. Their records can be far behind the wall clock, so it is the highest log time of the source.
- * Only a <em>live</em> partition, which has grown at the pace of the wall clock, follows that.
+ * Only a <em>live</em> partition follows the wall clock. It has gained a record that is dated after
+ * the first one was read, which no step of a copy does.
  */
 final class SequentialPartitions {
   private static final String SECTION = "live-partitions";
@@ -31,6 +32,10 @@ final class SequentialPartitions {
   /** By partition, the offset at the last end of its log if its time was current then. */
   private final Map<Integer, Long> currentOffsets = new HashMap<>();
 
+  /** By partition, the wall-clock time at which this attempt first saw one of its timestamps. */
+  private final Map<Integer, Long> firstReadTimes = new HashMap<>();
+
+  private int partitionCount;
   private long ownTime = Times.UNKNOWN;
   private long sharedTime = Times.UNKNOWN;
 
@@ -45,20 +50,43 @@ final class SequentialPartitions {
 
   /** Call it after a poll. {@code hasMore} is true if that may have ended within a backlog. */
   void observePartitions(List<SourcePartition> partitions, boolean hasMore) {
-    long minCurrentTime = Times.subtractMillis(context.scheduler().getEpochMillis(), maxLagMillis);
+    long nowMillis = context.scheduler().getEpochMillis();
     for (SourcePartition partition : partitions) {
       ownTime = Math.max(ownTime, partition.logTime);
       if (hasMore) {
         continue;
       }
       Long previousOffset = currentOffsets.remove(partition.index);
-      if (partition.logTime >= minCurrentTime) {
+      long recordTime = findRecordTime(partition, nowMillis);
+      if (recordTime == Times.UNKNOWN) {
+        continue;
+      }
+      long firstReadTime = firstReadTimes.computeIfAbsent(partition.index, _ -> nowMillis);
+      if (recordTime >= Times.subtractMillis(nowMillis, maxLagMillis)) {
         currentOffsets.put(partition.index, partition.nextOffset);
-        if (previousOffset != null && previousOffset < partition.nextOffset) {
+        if (previousOffset != null
+            && previousOffset < partition.nextOffset
+            && recordTime > firstReadTime) {
           livePartitions.add(partition.index);
         }
       }
     }
+  }
+
+  /** An added partition can continue a live one, so each must prove again that it is live. */
+  void updatePartitionCount(int count) {
+    if (partitionCount > 0 && count > partitionCount) {
+      livePartitions.clear();
+    }
+    partitionCount = Math.max(partitionCount, count);
+  }
+
+  /** Returns the highest time of the partition's own records, without a jump into the future. */
+  private static long findRecordTime(SourcePartition partition, long nowMillis) {
+    long jumpTime = partition.jumps.getMaxJumpTime();
+    return Math.max(
+        jumpTime <= nowMillis ? jumpTime : Times.UNKNOWN,
+        partition.logTime == partition.imposedTime ? Times.UNKNOWN : partition.logTime);
   }
 
   /** Returns the time for an idle {@code partition}, which is at most {@code clockTime}. */

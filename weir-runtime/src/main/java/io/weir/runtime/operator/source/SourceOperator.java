@@ -296,6 +296,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   @Override
   public void updatePartitionCount(int partitionCount) {
     positions.openNewPartitions(partitionCount, time);
+    if (sequential != null) {
+      sequential.updatePartitionCount(partitionCount);
+    }
   }
 
   /** Takes what the leader knows about the copies of this source in other regions. */

@@ -266,6 +266,11 @@ final class TimeJumpFilter {
     return run.getMinJumpTime();
   }
 
+  /** Returns the time of the highest undecided jump, or {@link Times#UNKNOWN}. */
+  long getMaxJumpTime() {
+    return run.getMaxJumpTime();
+  }
+
   /** Confirms the jumps up to {@code time} that the partition's reporting interval explains. */
   void confirmPlausibleJumps(long time) {
     while (!run.isEmpty()

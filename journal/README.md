@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [JSON decoding](json.md)
 - [From the socket to the first shuffle](source-path.md)
 - [Whole Kafka records, Avro and Protobuf](formats.md)
+- [Dropping the events that Debezium repeats](debezium-repeats.md)
 
 ## Updates and upgrades
 

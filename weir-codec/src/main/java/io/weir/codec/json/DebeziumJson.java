@@ -3,7 +3,10 @@ package io.weir.codec.json;
 import io.weir.api.io.Decoder;
 import io.weir.api.io.MalformedRecordException;
 import io.weir.codec.Codecs;
+import io.weir.codec.RecordType;
+import java.lang.invoke.MethodType;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,22 +18,32 @@ public final class DebeziumJson {
 
   private DebeziumJson() {}
 
-  /** Returns a decoder of an event's row after the change, which is empty for a deletion. */
+  /**
+   * Returns a decoder of an event's row after the change, which is empty for a deletion. It throws
+   * an IllegalStateException for a change whose result the event lacks: a TRUNCATE, or a row with a
+   * placeholder for a component.
+   */
   public static <T extends Record> Decoder<Optional<T>> createChangeDecoder(
       Class<T> rowType, JsonNaming naming) {
     var rowDecoder = (SpecializingDecoder) (Decoder<?>) Json.createDecoder(rowType, naming);
+    Set<String> columnNames =
+        Set.copyOf(
+            RecordType.of(rowType).components().stream().map(naming::convertComponent).toList());
     return (array, offset, length) ->
         Optional.ofNullable(
             rowType.cast(
-                readPayload(array, offset, length, reader -> readChange(reader, rowDecoder))));
+                readPayload(
+                    array, offset, length, reader -> readChange(reader, rowDecoder, columnNames))));
   }
 
   /**
    * Returns a decoder of an event's key: a record of its columns, or the value of its only column.
    */
+  @SuppressWarnings("unchecked")
   public static <K> Decoder<K> createKeyDecoder(Class<K> keyType, JsonNaming naming) {
     var _ = Codecs.getKeySchema(keyType);
-    FieldDecoder.ValueReader valueReader = FieldDecoder.createReader(keyType, naming);
+    var boxedType = (Class<K>) MethodType.methodType(keyType).wrap().returnType();
+    FieldDecoder.ValueReader valueReader = FieldDecoder.createReader(boxedType, naming);
     FieldDecoder.ValueReader keyReader =
         keyType.isRecord() ? valueReader : reader -> readOnlyField(reader, valueReader);
     return (array, offset, length) -> {
@@ -38,12 +51,12 @@ public final class DebeziumJson {
       if (key == null) {
         throw new MalformedRecordException("the key's payload is null");
       }
-      return keyType.cast(key);
+      return boxedType.cast(key);
     };
   }
 
   /** The converter writes a wrapper's schema first, and no column of a key is an object or null. */
-  private static @Nullable Object readPayload(
+  static @Nullable Object readPayload(
       byte[] array, int offset, int length, FieldDecoder.ValueReader payloadReader)
       throws MalformedRecordException {
     var reader = new JsonReader(array, offset, length);
@@ -78,7 +91,8 @@ public final class DebeziumJson {
     return isSchema;
   }
 
-  private static @Nullable Object readChange(JsonReader reader, SpecializingDecoder rowDecoder)
+  private static @Nullable Object readChange(
+      JsonReader reader, SpecializingDecoder rowDecoder, Set<String> columnNames)
       throws MalformedRecordException {
     String operation = "";
     Object row = null;
@@ -89,12 +103,17 @@ public final class DebeziumJson {
       reader.expectToken(':');
       switch (name) {
         case "op" -> operation = reader.readString();
-        case "after" -> row = reader.consumeNull() ? null : rowDecoder.readNested(reader);
+        case "after" ->
+            row = reader.consumeNull() ? null : readRow(reader, rowDecoder, columnNames);
         default -> reader.skipValue();
       }
     }
     if (operation.equals("d")) {
       return null;
+    }
+    if (operation.equals("t")) {
+      throw new IllegalStateException(
+          "the change event has op=\"t\", a TRUNCATE, and does not name the rows that a join must remove. Run skip-record, which keeps them, and write a tombstone for each that the table no longer has");
     }
     if (!operation.equals("c") && !operation.equals("u") && !operation.equals("r")) {
       throw new MalformedRecordException(
@@ -104,6 +123,15 @@ public final class DebeziumJson {
       throw new MalformedRecordException("field after is missing or null with op=" + operation);
     }
     return row;
+  }
+
+  private static Object readRow(
+      JsonReader reader, SpecializingDecoder rowDecoder, Set<String> columnNames)
+      throws MalformedRecordException {
+    long mark = reader.getMark();
+    DebeziumPlaceholders.checkRow(reader, columnNames);
+    reader.rewindTo(mark);
+    return rowDecoder.readNested(reader);
   }
 
   private static @Nullable Object readOnlyField(

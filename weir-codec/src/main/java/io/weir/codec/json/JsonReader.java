@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Reads strict RFC 8259 tokens from a range of UTF-8 bytes. */
 final class JsonReader {
@@ -301,6 +302,17 @@ final class JsonReader {
       }
       default -> skipNumber();
     }
+  }
+
+  /** Skips a value, and returns its bytes as Latin-1 if their count is within the bounds. */
+  @Nullable String readJsonText(int minLength, int maxLength) throws MalformedRecordException {
+    peekToken();
+    int first = position;
+    skipValue();
+    int length = position - first;
+    return length < minLength || length > maxLength
+        ? null
+        : Utf8.createLatin1String(array, first, length);
   }
 
   private void skipString() throws MalformedRecordException {

@@ -11,8 +11,13 @@ import io.weir.codec.Codecs;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +45,7 @@ final class DebeziumJsonTest {
     assertThat(decodeText(CHANGES, wrapper.formatted(event.formatted(ROW, null, "d")))).isEmpty();
     assertThatThrownBy(
             () -> decodeText(CHANGES, wrapper.formatted(event.formatted(ROW, null, "t"))))
+        .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("op=\"t\"");
     assertThatThrownBy(
             () -> decodeText(CHANGES, wrapper.formatted(event.formatted(ROW, null, "u"))))
@@ -56,6 +62,45 @@ final class DebeziumJsonTest {
         .isInstanceOf(MalformedRecordException.class);
     assertThatThrownBy(() -> decodeText(scalarKeys, wrapper.formatted("{\"id\":7,\"part\":1}")))
         .hasMessageContaining("several columns");
+  }
+
+  @Test
+  void readsAKeyOfAPrimitiveType() throws MalformedRecordException {
+    assertThat(decodeText(DebeziumJson.createKeyDecoder(long.class, NAMING), "{\"id\":7}"))
+        .isEqualTo(7L);
+    assertThat(decodeText(DebeziumJson.createKeyDecoder(int.class, NAMING), "{\"id\":7}"))
+        .isEqualTo(7);
+    assertThat(decodeText(DebeziumJson.createKeyDecoder(boolean.class, NAMING), "{\"id\":true}"))
+        .isTrue();
+  }
+
+  /** The forms are those of Debezium's UnchangedToastedPlaceholder, for each type of column. */
+  @Test
+  void failsAtAPlaceholderOnlyInAColumnThatItReads() throws MalformedRecordException {
+    record Note(String text) {}
+    String text = "__debezium_unavailable_value";
+    byte[] bytes = text.getBytes(UTF_8);
+    List<String> placeholders =
+        List.of(
+            "\"" + text + "\"",
+            "[ \"" + text + "\" ]",
+            "\"" + Base64.getEncoder().encodeToString(bytes) + "\"",
+            "\"" + HexFormat.of().formatHex(bytes) + "\"",
+            "[\"" + UUID.nameUUIDFromBytes(bytes) + "\"]",
+            "{\"%s\":\"%1$s\"}".formatted(text),
+            "\"{\\\"%s\\\":\\\"%1$s\\\"}\"".formatted(text),
+            Arrays.toString(bytes),
+            Arrays.toString(text.chars().asDoubleStream().toArray()));
+    Decoder<Optional<Note>> decoder = DebeziumJson.createChangeDecoder(Note.class, NAMING);
+    String event =
+        "{\"before\":{\"text\":%s},\"after\":{\"other\":%1$s,\"text\":%2$s},\"op\":\"u\"}";
+    for (String placeholder : placeholders) {
+      assertThatThrownBy(() -> decodeText(decoder, event.formatted(placeholder, placeholder)))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageContainingAll("column=text", text);
+      assertThat(decodeText(decoder, event.formatted(placeholder, "\"see " + text + "\"")))
+          .contains(new Note("see " + text));
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.weir.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.OffsetRange;
@@ -19,6 +21,7 @@ import io.weir.connector.kafka.source.KafkaReader;
 import io.weir.connector.kafka.source.PartitionCursor;
 import io.weir.connector.kafka.source.PartitionIdentity;
 import io.weir.connector.kafka.source.PositionValidator;
+import io.weir.connector.kafka.source.RepeatedChangeFilter;
 import io.weir.connector.kafka.source.StartResolver;
 import io.weir.connector.kafka.source.TombstoneExpiry;
 import io.weir.connector.kafka.source.TombstoneRetention;
@@ -107,15 +110,7 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
    */
   public static <T extends Record, K> KafkaSource<T> ofDebezium(
       KafkaSettings settings, String topic, Class<T> rowType, Class<K> keyType, JsonNaming naming) {
-    Decoder<Optional<T>> changeDecoder = DebeziumJson.createChangeDecoder(rowType, naming);
-    KafkaRecordDecoder<T> decoder =
-        record -> {
-          if (!record.hasKey()) {
-            throw new MalformedRecordException(
-                "the change event has no key: its table needs a primary key, and no TRUNCATE");
-          }
-          return record.decodeValue(changeDecoder).orElse(null);
-        };
+    var decoder = new DebeziumDecoder<>(DebeziumJson.createChangeDecoder(rowType, naming));
     return ofRecords(settings, topic, rowType, decoder)
         .withKeyDecoder(keyType, DebeziumJson.createKeyDecoder(keyType, naming));
   }
@@ -371,7 +366,9 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
             shared, topic, group, bounded, format.keyDecoder() != null, context, wakeUp),
         new TopicMonitor(shared, topic),
         parts.decoder(),
-        parts.preparer(),
+        format.recordDecoder() instanceof DebeziumDecoder
+            ? new RepeatedChangeFilter(settings, topic, requireNonNull(parts.preparer()))
+            : parts.preparer(),
         wakeUp);
   }
 

@@ -1,0 +1,65 @@
+package io.weir.connector.kafka.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.codec.json.DebeziumPosition;
+import io.weir.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which change events count as superseded. */
+final class RecentChangesTest {
+  private final RecentChanges changes = new RecentChanges(1);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'lsn':%d",
+        "'pos':%d,'file':'mysql-bin.000003','row':0,'gtid':null",
+        "'file':'mysql-bin.%06d','pos':4,'row':0",
+        "'file':'mysql-bin.000003','pos':4,'row':%d",
+        "'change_lsn':'00000027:%08x:0002','commit_lsn':'00000028:00000001:0005'",
+        "'scn':'%d','commit_scn':null"
+      })
+  void ordersTheEventsOfOneRowInEachDatabase(String source) {
+    assertThat(acceptEvent("a", "c", source.formatted(9))).isTrue();
+    assertThat(acceptEvent("a", "u", source.formatted(100))).isTrue();
+    assertThat(acceptEvent("b", "u", source.formatted(10))).isTrue();
+
+    assertThat(acceptEvent("a", "c", source.formatted(9))).isFalse();
+    assertThat(acceptEvent("a", "u", source.formatted(100))).isTrue();
+  }
+
+  @Test
+  void acceptsEachEventThatIsNotKnownToBeSuperseded() {
+    assertThat(acceptEvent("a", "r", "'lsn':500,'ts_ms':9")).isTrue();
+    assertThat(acceptEvent("a", "u", "'lsn':400,'ts_ms':5")).as("after a snapshot").isTrue();
+    assertThat(acceptEvent("a", "r", "'lsn':300,'ts_ms':5")).as("in a snapshot").isTrue();
+    assertThat(acceptEvent("a", "u", "'lsn':null,'ts_ms':4")).as("without a position").isTrue();
+    assertThat(acceptEvent("a", "u", "'lsn':200,'ts_ms':6")).as("in a restored database").isTrue();
+    assertThat(changes.acceptTombstone("a".getBytes(UTF_8))).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(value = "debezium-repeated-event", message = "[a distant repetition]")
+  void dropsARepeatedEventAtAnyDistance() {
+    assertThat(acceptEvent("a", "u", "'lsn':2")).isTrue();
+    for (int index = 0; index < 40_000; index++) {
+      assertThat(acceptEvent("key" + index, "u", "'lsn':3")).isTrue();
+    }
+
+    assertThat(acceptEvent("a", "u", "'lsn':1")).as("a distant repetition").isFalse();
+  }
+
+  private boolean acceptEvent(String key, String operation, String source) {
+    byte[] event =
+        "{'after':{},'source':{%s},'op':'%s'}"
+            .formatted(source, operation)
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    return changes.acceptEvent(
+        key.getBytes(UTF_8), DebeziumPosition.findPosition(event, 0, event.length));
+  }
+}

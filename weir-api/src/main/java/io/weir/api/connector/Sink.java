@@ -53,9 +53,9 @@ public interface Sink<T> {
   default void checkConnection() throws IOException {}
 
   /**
-   * Returns false if the destination may consider keys with different hashes equal. Then all
-   * records go to shard 0, so that they keep their order. Called at submission and at each update.
-   * May block.
+   * Returns false if the destination may consider keys with different hashes equal, or if their
+   * records depend on each other. Then all records go to shard 0, so that they keep their order.
+   * Called at submission and at each update. May block.
    */
   default boolean fetchHashConsistency() throws IOException {
     return true;

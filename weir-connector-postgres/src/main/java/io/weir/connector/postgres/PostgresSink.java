@@ -40,7 +40,8 @@ public final class PostgresSink<T extends Record> implements Sink<T> {
    * @param url {@code jdbc:postgresql://HOST:PORT/DATABASE}, with any of the driver's parameters
    * @param table a name as in SQL, optionally with a schema
    * @param keyColumns if given, they spread the rows over 4 shards, and rows with equal values keep
-   *     their order. Otherwise there is one shard.
+   *     their order. Otherwise there is one shard. A table with a foreign key to itself uses only
+   *     the first.
    */
   public static <T extends Record> PostgresSink<T> ofAppend(
       String url, String table, Class<T> type, String... keyColumns) {
@@ -52,7 +53,8 @@ public final class PostgresSink<T extends Record> implements Sink<T> {
 
   /**
    * Returns a sink that keeps the last record of each key. It has 4 shards, and uses only the first
-   * if the table may consider different values of the key equal, as a {@code uuid} column does.
+   * if the table may consider different values of the key equal, as a {@code uuid} column does, or
+   * if a constraint relates rows of different keys.
    *
    * @param keyColumns the columns of the table's primary key or of a unique index
    */
@@ -87,8 +89,9 @@ public final class PostgresSink<T extends Record> implements Sink<T> {
     try (Session session = database.openSession()) {
       TableCatalog catalog =
           TableCatalog.parseDescription(TableCatalog.fetchDescription(session, mapping.table()));
-      return !mapping.upsert()
-          || TableStatements.createStatements(catalog, mapping).keepsKeysDistinct();
+      return (!mapping.upsert()
+              || TableStatements.createStatements(catalog, mapping).keepsKeysDistinct())
+          && (shardCount == 1 || !RowDependencies.hasDependentKeys(session, catalog, mapping));
     } catch (SQLException exception) {
       throw new IOException(Database.describeError(mapping.table(), exception), exception);
     }

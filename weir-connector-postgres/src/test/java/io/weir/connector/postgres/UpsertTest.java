@@ -14,8 +14,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +71,7 @@ class UpsertTest {
           false | text UNIQUE NULLS NOT DISTINCT | ''
           true  | text UNIQUE | ALTER TABLE target ALTER note SET NOT NULL
           true  | text UNIQUE | ALTER TABLE target ADD CHECK (number % 5 > 0)
-          true  | text UNIQUE | ALTER TABLE target ADD UNIQUE (note) DEFERRABLE INITIALLY DEFERRED
+          false | text UNIQUE | ALTER TABLE target ADD UNIQUE (note) DEFERRABLE INITIALLY DEFERRED
           false | text UNIQUE | ALTER TABLE target ADD FOREIGN KEY (note) REFERENCES target (key)
           false | text UNIQUE | CREATE TRIGGER t BEFORE INSERT ON target FOR EACH ROW EXECUTE FUNCTION trim_key()
           false | text UNIQUE | CREATE TRIGGER t BEFORE UPDATE ON target FOR EACH ROW EXECUTE FUNCTION add_number()
@@ -94,6 +97,54 @@ class UpsertTest {
     assertThat(writeRows(schema, rows, 7)).isEqualTo(expected);
     assertThat(writeRows(schema, rows, rows.size())).isEqualTo(expected);
     assertThat(createSink().fetchHashConsistency()).isEqualTo(expectedConsistency);
+  }
+
+  /** Shards commit in any order, so a sink may use them only if that order changes no outcome. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE target ADD CHECK (number % 5 > 0)",
+        "ALTER TABLE target ADD UNIQUE (note, key)",
+        "ALTER TABLE target ADD id uuid PRIMARY KEY DEFAULT gen_random_uuid()",
+        "CREATE INDEX ON target (note)",
+        "ALTER TABLE target ADD UNIQUE (note)",
+        "ALTER TABLE target ADD EXCLUDE (note WITH =)",
+        "CREATE UNIQUE INDEX ON target (note) INCLUDE (key)",
+        "CREATE UNIQUE INDEX ON target (lower(note))",
+        "ALTER TABLE target ADD code text GENERATED ALWAYS AS (upper(note)) STORED UNIQUE",
+        "ALTER TABLE target ADD one int DEFAULT 1; CREATE UNIQUE INDEX ON target (one) WHERE note > ''",
+        "ALTER TABLE target ADD FOREIGN KEY (note) REFERENCES target (key)",
+        """
+        DROP TABLE target; CREATE TABLE target (key text UNIQUE, number bigint, note text) PARTITION BY LIST (key);
+        CREATE TABLE part PARTITION OF target DEFAULT; ALTER TABLE part ADD UNIQUE (note)"""
+      })
+  void usesSeveralShardsExactlyIfTheOrderOfKeysHasNoEffect(String alteration) throws Exception {
+    var random = new Random(1);
+    List<Row> rows =
+        IntStream.range(0, 30)
+            .mapToObj(
+                number ->
+                    new Row(
+                        "" + random.nextInt(4),
+                        number,
+                        random.nextInt(3) == 0 ? null : "" + random.nextInt(4)))
+            .toList();
+    String schema = CREATE_SCHEMA.formatted("text UNIQUE", alteration);
+
+    var outcomes = new HashSet<Set<String>>();
+    for (List<Row> order :
+        List.of(rows, rows.stream().sorted(Comparator.comparing(Row::key)).toList())) {
+      var outcome = new HashSet<>(writeRows(schema, order, order.size()));
+      outcome.removeIf(line -> !line.startsWith("refused"));
+      outcome.addAll(server.executeSql("SELECT (key, number, note)::text FROM target"));
+      outcomes.add(outcome);
+    }
+
+    assertThat(createSink().fetchHashConsistency()).isEqualTo(outcomes.size() == 1);
+    assertThat(
+            PostgresSink.ofAppend(server.getUrl(), "target", Row.class, "key")
+                .fetchHashConsistency())
+        .isEqualTo(!alteration.contains("REFERENCES"));
   }
 
   @Test

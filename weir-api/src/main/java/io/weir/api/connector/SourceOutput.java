@@ -42,6 +42,14 @@ public interface SourceOutput<T> {
   }
 
   /**
+   * Returns true if a repair drops the record at {@code offset}. The reader must still emit it, but
+   * should wait for nothing that only its decoding needs.
+   */
+  default boolean isSkippedRecord(int partition, long offset) {
+    return false;
+  }
+
+  /**
    * Returns true while the records of {@code partition} would only fill a buffer that waits for a
    * slower partition. The reader should then read its other partitions, and ask again in each poll,
    * which the runtime schedules. Otherwise the job stops at that buffer's limit.

@@ -105,6 +105,11 @@ public final class TestReader implements SourceOutput<String>, AutoCloseable {
   }
 
   @Override
+  public boolean isSkippedRecord(int partition, long offset) {
+    return offset == skippedOffset;
+  }
+
+  @Override
   public boolean shouldPausePartition(int partition) {
     return partition == pausedPartition;
   }

@@ -163,7 +163,11 @@ final class WholeRecordTest {
             : new KafkaSource<>(settings, topic, String.class, decoder);
 
     try (var reader = new TestReader(source, 0);
+        var repaired = new TestReader(source, 0);
         var restored = new TestReader(source)) {
+      repaired.skippedOffset = 2;
+      repaired.pollUntil(() -> repaired.reader.getStallCause().contains("injected outage"));
+      assertThat(repaired.reader.getStallCause()).contains("partition=0 offset=3");
       reader.pollUntil(() -> reader.reader.getStallCause().contains("injected outage"));
       assertThat(reader.reader.getStallCause()).contains("partition=0 offset=2");
       assertThat(reader.nextOffsets).containsEntry(0, 2L);

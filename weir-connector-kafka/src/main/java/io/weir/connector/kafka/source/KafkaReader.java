@@ -142,7 +142,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
       current = fetched;
       cursor.openBatches(fetched, output::shouldDeferRecord);
       if (preparing != null) {
-        preparing.restartOffsets();
+        preparing.restartOffsets(output);
       }
     }
     if (!output.emitRecords(preparing == null ? cursor : preparing, records.record, decoder)) {

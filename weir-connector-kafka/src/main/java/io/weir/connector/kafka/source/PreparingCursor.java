@@ -1,6 +1,9 @@
 package io.weir.connector.kafka.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.connector.SourceCursor;
+import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceRecord;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -8,7 +11,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each record through a {@link RecordPreparer}, and stops before one that must wait. */
+/**
+ * Passes each record through a {@link RecordPreparer}, and stops before one that must wait, unless
+ * a repair drops it.
+ */
 final class PreparingCursor implements SourceCursor {
   private static final long RETRY_INTERVAL_MILLIS = 500;
 
@@ -20,6 +26,7 @@ final class PreparingCursor implements SourceCursor {
   /** Not null while {@link #record} waits. It completes once the preparer may be asked again. */
   private @Nullable CompletableFuture<?> retry;
 
+  private @Nullable SourceOutput<?> output;
   private long lastOffset = -1;
   private volatile String stallCause = "";
 
@@ -32,7 +39,8 @@ final class PreparingCursor implements SourceCursor {
   }
 
   /** Must follow the opening of other batches in the input. */
-  void restartOffsets() {
+  void restartOffsets(SourceOutput<?> nextOutput) {
+    output = nextOutput;
     lastOffset = -1;
   }
 
@@ -42,7 +50,8 @@ final class PreparingCursor implements SourceCursor {
       return false;
     }
     CompletableFuture<?> request = preparer.prepareRecord(record);
-    if (request != null) {
+    if (request != null
+        && !requireNonNull(output).isSkippedRecord(record.partition, record.offset)) {
       awaitRequest(request);
       return false;
     }

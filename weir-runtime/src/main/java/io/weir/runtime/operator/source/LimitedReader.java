@@ -345,6 +345,11 @@ final class LimitedReader implements SourceReader<Object> {
     }
 
     @Override
+    public boolean isSkippedRecord(int partition, long offset) {
+      return output.isSkippedRecord(partition, offset);
+    }
+
+    @Override
     public boolean shouldPausePartition(int partition) {
       return output.shouldPausePartition(partition);
     }

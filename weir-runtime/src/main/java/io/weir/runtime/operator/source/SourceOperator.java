@@ -218,6 +218,11 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   @Override
+  public boolean isSkippedRecord(int partition, long offset) {
+    return getPartition(partition).isSkipped(offset);
+  }
+
+  @Override
   public boolean shouldPausePartition(int partition) {
     return getPartition(partition).logTime > leadLimit && !gaps.awaitsRecords(partition);
   }

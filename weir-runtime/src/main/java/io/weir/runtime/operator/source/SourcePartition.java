@@ -69,6 +69,10 @@ final class SourcePartition {
     return new OffsetAdjustment(offsetBase, List.copyOf(skippedOffsets));
   }
 
+  boolean isSkipped(long offset) {
+    return skippedOffsets.contains(offset);
+  }
+
   /** Moves past {@code record} and returns true if a repair drops it. */
   boolean skipRecord(SourceRecord record) {
     if (skippedOffsets.isEmpty() || !skippedOffsets.remove(record.offset)) {

@@ -167,6 +167,8 @@ final class WallClockOutageTest {
     leaderEpoch = "0";
     timeoutMillis = 25_000;
     startJob(seed);
+    // The checkpoint interval of a job without output grows with the attempt's age.
+    writeItems(2, 40_000 + queue.random.nextInt(30_000));
     writeItems(0, 20_000);
     cluster.workerIds.forEach(id -> cluster.restartNode(id, 500));
     alarms.addLine("0/silent", "0", 0);

@@ -15,7 +15,7 @@ public interface ProcessContext<K, R> extends KeyedContext<K, R> {
 
   void deleteTimer(long timestamp);
 
-  /** Returns the worker's wall-clock time in epoch milliseconds, which differs in a replay. */
+  /** Returns the wall-clock time in epoch milliseconds, which differs in a replay. */
   long getWallClockTime();
 
   /**

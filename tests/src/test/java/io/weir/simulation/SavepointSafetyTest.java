@@ -16,6 +16,7 @@ import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,6 +85,42 @@ final class SavepointSafetyTest {
     }
     assertThat(preemptedCount).isPositive();
     scenario.finishJob();
+  }
+
+  @SeededTest(seedCount = 6)
+  void writesOnlyScheduledSavepointsThatRestoreToAnotherDestination(long seed) throws IOException {
+    var scenario = new RescueScenario(seed, directory);
+    var completeLocations = new ArrayList<ObjectStore>();
+    for (int round = 0; round < 2; round++) {
+      if (round == 1 && seed % 3 == 1) {
+        scenario.startSinkOutage();
+      } else if (round == 1 && seed % 3 == 2) {
+        scenario.startFailing();
+      }
+      var location = new MemoryStore(() -> {});
+      CompletableFuture<?> scheduled =
+          scenario.cluster.callLeader(leader -> leader.createScheduledSavepoint("job", location));
+      scenario.waitUntil(scheduled::isDone);
+      if (scheduled.isCompletedExceptionally()) {
+        assertThat(scheduled.exceptionNow()).hasMessageContaining("not restore in another site");
+        assertThat(location.listObjects("", "")).isEmpty();
+      } else {
+        completeLocations.add(location);
+      }
+    }
+    assertThat(completeLocations).hasSizeGreaterThanOrEqualTo(seed % 3 == 0 ? 2 : 1);
+
+    scenario.sinkAvailable = true;
+    scenario.operatorThrows = false;
+    scenario.callLeader(leader -> leader.cancelJob("job", true));
+    scenario.waitUntil(
+        () -> scenario.cluster.getLastRecord().state() != RegionRecord.State.RUNNING);
+    scenario.cluster.acceptsLostCommits = true;
+    scenario.setDestination("log=second-site");
+    JobSpec spec =
+        RescueScenario.createSpec(2)
+            .withParameters(Map.of(RuntimeParameters.RESET_SINKS, "healthy,unreliable"));
+    scenario.callLeader(leader -> leader.restoreJob(spec, completeLocations.getLast(), null));
   }
 
   /** The second cluster's destination stands for one whose progress was deleted. */

@@ -8,6 +8,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.state.RefusalException;
+import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.update.RewindResult;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;
@@ -211,8 +212,25 @@ final class ApiRoutes {
     Map<String, String> parameters = Objects.requireNonNullElse(request.parameters(), Map.of());
     if (parameters.get(RuntimeParameters.SAVEPOINT_LOCATION) instanceof String location
         && !location.isEmpty()) {
-      SavepointLocations.openLocation(location, true).close();
-      control.checkSavepointLocation(SavepointLocations.appendPath(location, "write-check"));
+      List<String> jobIds =
+          control.listJobs().stream()
+              .map(JobView::record)
+              .filter(
+                  record ->
+                      record.getTargetState() == RegionRecord.State.RUNNING
+                          || record.getTargetState() == RegionRecord.State.STOPPED)
+              .map(record -> record.deployment().job())
+              .filter(
+                  job ->
+                      location.equals(job.parameters().get(RuntimeParameters.SAVEPOINT_LOCATION)))
+              .map(JobSpec::id)
+              .toList();
+      ScheduleLocation.prepareLocation(
+          location,
+          jobIds,
+          () ->
+              control.checkSavepointLocation(
+                  SavepointLocations.appendPath(location, "write-check")));
     }
   }
 
@@ -244,10 +262,13 @@ final class ApiRoutes {
         planned.notices());
   }
 
-  private Map<String, ?> rewindJob(JobView view, RewindRequest request) {
+  private Map<String, ?> rewindJob(JobView view, RewindRequest request) throws IOException {
     JobRequest update = request.toUpdate();
     StartPosition position = request.parsePosition();
     boolean dryRun = Objects.requireNonNullElse(request.dryRun(), false);
+    if (!dryRun) {
+      checkScheduleLocation(update);
+    }
     RewindResult result =
         callMasked(
             update.applyTo(view.record().deployment().job()),

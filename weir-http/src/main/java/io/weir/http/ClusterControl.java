@@ -51,7 +51,12 @@ public interface ClusterControl {
   /** A null {@code location} selects one in the cluster's store. */
   SavepointStatus createSavepoint(String jobId, @Nullable String location, boolean pinFiles);
 
-  /** See {@link io.weir.coordinator.leader.Leader#createScheduledSavepoint}. */
+  /** See {@link io.weir.coordinator.leader.Leader#confirmTerm}. */
+  long confirmTerm();
+
+  /**
+   * See {@link io.weir.coordinator.leader.Leader#createScheduledSavepoint}. A directory must exist.
+   */
   void createScheduledSavepoint(String jobId, String location);
 
   /** Refuses a location to which {@link #createSavepoint} cannot write now. */

@@ -150,8 +150,14 @@ public final class LeaderControl implements ClusterControl {
   }
 
   @Override
+  public long confirmTerm() {
+    return callLeader(Leader::confirmTerm);
+  }
+
+  @Override
   public void createScheduledSavepoint(String jobId, String location) {
-    try (ObjectStore store = openTarget(location)) {
+    SavepointLocations.checkUnmanaged(location, storeLocation);
+    try (ObjectStore store = SavepointLocations.openLocation(location, false)) {
       var _ = callLeader(leader -> leader.createScheduledSavepoint(jobId, store));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

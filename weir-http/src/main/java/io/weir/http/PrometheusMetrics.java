@@ -107,6 +107,11 @@ final class PrometheusMetrics {
         "When the job's newest scheduled savepoint was started, or 0 without one.",
         Labels.of("job_name", status.jobName(), "job_id", status.jobId()),
         status.epochMillis() / 1000.0);
+    addSample(
+        "job_savepoint_failed",
+        "1 if the last try of the job's scheduled savepoint has failed.",
+        Labels.of("job_name", status.jobName(), "job_id", status.jobId()),
+        status.error() == null ? 0 : 1);
   }
 
   void addZones(List<ZoneStatus> zones) {

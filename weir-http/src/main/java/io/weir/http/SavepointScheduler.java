@@ -2,6 +2,7 @@ package io.weir.http;
 
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.job.JobView;
+import io.weir.coordinator.savepoint.DependentSavepointException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
@@ -25,6 +26,9 @@ final class SavepointScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(SavepointScheduler.class);
   private static final long MAX_RETRY_MILLIS = 60_000;
 
+  /** Each try of a job that reaches no self-contained checkpoint delays its output. */
+  private static final long MAX_BACKLOG_RETRY_MILLIS = 600_000;
+
   /**
    * One job's schedule.
    *
@@ -37,7 +41,11 @@ final class SavepointScheduler {
       String jobName,
       @Nullable String location,
       long epochMillis,
-      @Nullable String error) {}
+      @Nullable String error) {
+    Status withError(@Nullable String replacement) {
+      return new Status(jobId, jobName, location, epochMillis, replacement);
+    }
+  }
 
   /** {@code dueMillis} is {@link Long#MAX_VALUE} during a try. */
   private record Progress(SavepointSchedule schedule, long dueMillis, Status status) {}
@@ -105,14 +113,17 @@ final class SavepointScheduler {
    */
   private Progress runTry(SavepointSchedule schedule, Status previous, boolean intervalElapsed) {
     Status status = previous;
-    try (ObjectStore store = SavepointLocations.openLocation(schedule.location(), true)) {
+    try (ObjectStore store = SavepointLocations.openLocation(schedule.location(), false)) {
+      ScheduleLocation.verifyLocation(store, List.of(status.jobId));
+      long term = control.confirmTerm();
       var series = new SavepointSeries(store, status.jobId);
       NavigableMap<Long, Boolean> savepoints = series.listSavepoints();
       Optional<Long> newestMillis =
           savepoints.descendingKeySet().stream().filter(savepoints::get).findFirst();
       if (newestMillis.isPresent()) {
         status = describeSavepoint(status, schedule, series, newestMillis.get());
-        progressByJobId.put(status.jobId, new Progress(schedule, Long.MAX_VALUE, status));
+        progressByJobId.put(
+            status.jobId, new Progress(schedule, Long.MAX_VALUE, status.withError(previous.error)));
       }
       long nowMillis = epochMillisClock.getAsLong();
       long ageMillis = nowMillis - newestMillis.orElse(0L);
@@ -121,7 +132,7 @@ final class SavepointScheduler {
         long startMillis =
             savepoints.isEmpty() ? nowMillis : Math.max(nowMillis, savepoints.lastKey() + 1);
         Status next = describeSavepoint(status, schedule, series, startMillis);
-        writeSavepoint(series, next, schedule.retainedCount());
+        writeSavepoint(series, next, schedule.retainedCount(), term);
         status = next;
       }
       return new Progress(
@@ -129,34 +140,64 @@ final class SavepointScheduler {
     } catch (IOException | RuntimeException exception) {
       String error = Objects.requireNonNullElseGet(exception.getMessage(), exception::toString);
       LOGGER.warn("the scheduled savepoint of job={} is retried: {}", status.jobName, error);
+      long maxDelayMillis =
+          exception instanceof DependentSavepointException
+              ? MAX_BACKLOG_RETRY_MILLIS
+              : MAX_RETRY_MILLIS;
       return new Progress(
           schedule,
-          epochMillisClock.getAsLong() + Math.min(schedule.intervalMillis(), MAX_RETRY_MILLIS),
-          new Status(status.jobId, status.jobName, status.location, status.epochMillis, error));
+          epochMillisClock.getAsLong() + Math.min(schedule.intervalMillis(), maxDelayMillis),
+          status.withError(error));
     }
   }
 
   /** Only a success deletes complete savepoints. */
-  private void writeSavepoint(SavepointSeries series, Status next, int retainedCount)
+  private void writeSavepoint(SavepointSeries series, Status next, int retainedCount, long term)
       throws IOException {
     series.writeMarker(next.epochMillis);
     try {
+      // The marker may have gone to a mount point.
+      ScheduleLocation.verifyLocation(series.store(), List.of(next.jobId));
       control.createScheduledSavepoint(next.jobId, Objects.requireNonNull(next.location));
     } catch (RuntimeException exception) {
-      // Failed tries must not fill the location, but a successor's copy may be in progress.
-      if (control.isLeader()) {
-        deleteEarlier(series, next.epochMillis, Integer.MAX_VALUE);
+      try {
+        // Failed tries must not fill the location.
+        deleteEarlier(series, listInTerm(series, term), next.epochMillis, Integer.MAX_VALUE);
+      } catch (IOException | RuntimeException cleanupFailure) {
+        exception.addSuppressed(cleanupFailure);
       }
       throw exception;
     }
+    NavigableMap<Long, Boolean> savepoints = listInTerm(series, term);
+    if (!savepoints.getOrDefault(next.epochMillis, false)) {
+      throw new IOException(
+          "the location lacks the savepoint that was written to " + next.location);
+    }
     LOGGER.info("job={} has a scheduled savepoint at {}", next.jobName, next.location);
-    deleteEarlier(series, next.epochMillis, retainedCount - 1);
+    deleteEarlier(series, savepoints, next.epochMillis, retainedCount - 1);
+  }
+
+  /**
+   * Returns a listing that precedes those of all later leaders. So none of them takes one of its
+   * complete savepoints for unfinished, and none of its unfinished ones is theirs.
+   */
+  private NavigableMap<Long, Boolean> listInTerm(SavepointSeries series, long term)
+      throws IOException {
+    NavigableMap<Long, Boolean> savepoints = series.listSavepoints();
+    if (control.confirmTerm() != term) {
+      throw new IOException("the leader has changed since term=" + term);
+    }
+    return savepoints;
   }
 
   /** A location that refuses deletions still gets its savepoints, at the usual interval. */
-  private static void deleteEarlier(SavepointSeries series, long startMillis, int retainedCount) {
+  private static void deleteEarlier(
+      SavepointSeries series,
+      NavigableMap<Long, Boolean> savepoints,
+      long startMillis,
+      int retainedCount) {
     try {
-      series.deleteEarlier(startMillis, retainedCount);
+      series.deleteEarlier(savepoints, startMillis, retainedCount);
     } catch (IOException exception) {
       LOGGER.warn(
           "cannot delete the old savepoints of job={}: {}", series.jobId(), exception.toString());

@@ -83,10 +83,13 @@ record SavepointSeries(ObjectStore store, String jobId) {
   /**
    * Deletes the incomplete savepoints before the caller's try at {@code startMillis}, and the
    * complete ones except for the newest {@code retainedCount}.
+   *
+   * @param savepoints a result of {@link #listSavepoints}
    */
-  void deleteEarlier(long startMillis, int retainedCount) throws IOException {
+  void deleteEarlier(NavigableMap<Long, Boolean> savepoints, long startMillis, int retainedCount)
+      throws IOException {
     int completeCount = 0;
-    for (var entry : listSavepoints().headMap(startMillis, false).descendingMap().entrySet()) {
+    for (var entry : savepoints.headMap(startMillis, false).descendingMap().entrySet()) {
       if (!entry.getValue() || ++completeCount > retainedCount) {
         deleteSavepoint(formatPath(entry.getKey()) + "/");
       }

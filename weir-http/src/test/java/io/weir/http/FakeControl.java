@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FakeControl implements ClusterControl {
   volatile boolean leader = true;
+  volatile long term;
 
   /** Runs during each stop. */
   volatile Runnable stopListener = () -> {};
@@ -114,6 +115,14 @@ final class FakeControl implements ClusterControl {
   @Override
   public SavepointStatus createSavepoint(String jobId, String location, boolean pinFiles) {
     return new SavepointStatus(location, 1, false, List.of());
+  }
+
+  @Override
+  public long confirmTerm() {
+    if (!leader) {
+      throw HttpException.createNoLeader();
+    }
+    return term;
   }
 
   @Override

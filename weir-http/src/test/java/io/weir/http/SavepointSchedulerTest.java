@@ -1,7 +1,9 @@
 package io.weir.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.coordinator.savepoint.DependentSavepointException;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.RuntimeParameters;
@@ -30,7 +32,8 @@ class SavepointSchedulerTest {
   private SavepointScheduler scheduler;
 
   @BeforeEach
-  void scheduleJob() {
+  void scheduleJob() throws IOException {
+    ScheduleLocation.prepareLocation(directory.toString(), List.of(), () -> {});
     job.parameters.put(RuntimeParameters.SAVEPOINT_LOCATION, directory.toString());
     job.parameters.put(RuntimeParameters.SAVEPOINT_INTERVAL, "100");
     job.parameters.put(RuntimeParameters.SAVEPOINT_COUNT, "2");
@@ -175,6 +178,98 @@ class SavepointSchedulerTest {
       assertThat(countDirectories()).isLessThanOrEqualTo(4);
       assertThat(count - previousCount).isBetween(failing || seconds <= 100 ? 0 : 1, 2);
     }
+  }
+
+  /** Each fault strikes between two tries or during one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void reportsOnlySavepointsThatStayOnItsVolume(int seed, @TempDir Path detached)
+      throws IOException {
+    var random = new Random(seed);
+    job.parameters.put(RuntimeParameters.SAVEPOINT_COUNT, "1");
+    advanceClock(1);
+    for (int round = 0; round < 20; round++) {
+      int fault = random.nextInt(5);
+      Path volume = fault < 2 ? detached.resolve("volume-" + round) : directory;
+      Runnable unmount = () -> replaceDirectory(directory, volume, random.nextBoolean());
+      List<String> expected = listStored();
+      control.savepointListener =
+          location -> {
+            if (fault == 2) {
+              throw new DependentSavepointException("injected");
+            }
+            writeSavepoint(location);
+            if (fault == 1) {
+              unmount.run();
+            } else if (fault == 3) {
+              // A successor has listed it as unfinished, and deletes it after this try.
+              control.term++;
+            } else if (fault == 4) {
+              deleteFile(Path.of(location, SavepointClaim.SCHEDULE_MARKER_NAME));
+            }
+          };
+      if (fault == 0) {
+        unmount.run();
+      }
+      advanceClock(101);
+      assertThat(scheduler.listStatuses().getFirst().error()).as("fault=%d", fault).isNotNull();
+      if (fault < 2) {
+        assertThat(!Files.exists(directory) || directory.toFile().list().length == 0).isTrue();
+        Files.deleteIfExists(directory);
+        Files.move(volume, directory);
+      }
+      assertThat(listStored()).as("fault=%d", fault).containsAll(expected);
+
+      control.savepointListener = this::writeSavepoint;
+      advanceClock(101);
+      assertThat(scheduler.listStatuses().getFirst().error()).isNull();
+      assertThat(listStored()).containsExactly(scheduler.listStatuses().getFirst().location());
+    }
+  }
+
+  @Test
+  void keepsTheErrorDuringTheNextTry() {
+    advanceClock(1);
+    failing = true;
+    advanceClock(100);
+    var errors = new ArrayList<String>();
+    control.savepointListener = _ -> errors.add(scheduler.listStatuses().getFirst().error());
+    advanceClock(60);
+    assertThat(errors).containsExactly("injected");
+  }
+
+  @Test
+  void continuesALocationThatHasSavepointsAndNoMarker() {
+    advanceClock(1);
+    deleteFile(directory.resolve(ScheduleLocation.MARKER_NAME));
+    advanceClock(100);
+    assertThat(completedLocations).hasSize(2);
+  }
+
+  @Test
+  void refusesACommandWhoseLocationIsInUseAndUnmounted() {
+    deleteFile(directory.resolve(ScheduleLocation.MARKER_NAME));
+    assertThatThrownBy(
+            () ->
+                ScheduleLocation.prepareLocation(
+                    directory.toString(), List.of("sample-1"), () -> {}))
+        .hasMessageContaining("lacks object=savepoint-location");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private static void replaceDirectory(Path source, Path target, boolean leavesMountPoint) {
+    try {
+      Files.move(source, target);
+      if (leavesMountPoint) {
+        Files.createDirectory(source);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void deleteFile(Path file) {
+    assertThat(file.toFile().delete()).isTrue();
   }
 
   private void changeLeader() {

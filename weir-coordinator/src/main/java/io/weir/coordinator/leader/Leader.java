@@ -207,14 +207,22 @@ public final class Leader {
   /** Writes a savepoint of a running or stopped job to the empty store {@code target}. */
   public CompletableFuture<Savepoint> createSavepoint(String nameOrId, ObjectStore target) {
     return savepoints.createSavepoint(
-        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), false));
+        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), false), false);
   }
 
-  /** Like {@link #createSavepoint}, but fails if another request precedes its checkpoint. */
+  /**
+   * Like {@link #createSavepoint}, but fails if another request precedes its checkpoint, or if that
+   * would not restore in another site.
+   */
   public CompletableFuture<Savepoint> createScheduledSavepoint(
       String nameOrId, ObjectStore target) {
     return savepoints.createSavepoint(
-        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), true));
+        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), true), true);
+  }
+
+  /** Returns this leader's term, once a majority has confirmed that no later one had begun. */
+  public CompletableFuture<Long> confirmTerm() {
+    return period.confirmPeriod().thenApply(_ -> period.getTerm());
   }
 
   /** Fails unless {@code target} is empty and writable. The result is true. */

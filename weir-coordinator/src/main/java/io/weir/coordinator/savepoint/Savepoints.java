@@ -39,6 +39,14 @@ import org.jspecify.annotations.Nullable;
 public final class Savepoints {
   private static final int PARALLEL_COPY_COUNT = 8;
 
+  /** Copies outlast a leadership period, so these cover the process. */
+  private static final CopyBudget EXPORT_BUDGET =
+      new CopyBudget(Runtime.getRuntime().maxMemory() / 4);
+
+  /** Separate, so that a slow location of savepoints delays no restore. */
+  private static final CopyBudget IMPORT_BUDGET =
+      new CopyBudget(Runtime.getRuntime().maxMemory() / 4);
+
   /** The objects of one region in one store. */
   private record Location(ObjectStore store, String regionId) {}
 
@@ -72,9 +80,13 @@ public final class Savepoints {
     cleanup = CompletableFuture.allOf(cleanup, deleted.exceptionally(_ -> null));
   }
 
-  /** Writes a savepoint of {@code job} to the empty store {@code target}. */
+  /**
+   * Writes a savepoint of {@code job} to the empty store {@code target}.
+   *
+   * @param isBackup true to write nothing unless it restores without the job's site
+   */
   public CompletableFuture<Savepoint> createSavepoint(
-      JobSupervisor job, ObjectStore target, HaltRequest.Pin pin) {
+      JobSupervisor job, ObjectStore target, HaltRequest.Pin pin, boolean isBackup) {
     var regionIds = new ArrayList<String>();
     return CompletableFuture.allOf(
             cleanup, period.runInStore(new SavepointTarget(target)::checkEmpty))
@@ -96,8 +108,26 @@ public final class Savepoints {
                         region ->
                             new PinnedRegion(region.getRecord(), requireNonNull(pins.get(region))))
                     .toList())
-        .thenCompose(regions -> exportUnderClaim(regions, target))
+        .thenCompose(
+            regions -> {
+              if (isBackup) {
+                regions.forEach(Savepoints::checkSelfContained);
+              }
+              return exportUnderClaim(regions, target);
+            })
         .whenCompleteAsync((_, _) -> releasePins(regionIds, pin), period);
+  }
+
+  private static void checkSelfContained(PinnedRegion region) {
+    Deployment.Base base = region.base();
+    if (base.unaligned() || base.unpublished()) {
+      throw new DependentSavepointException(
+          "checkpoint=%d of region=%s has %s, so it would not restore in another site: remove the job's backpressure, failure or sink delay"
+              .formatted(
+                  base.checkpointId(),
+                  region.record().deployment().job().region().name(),
+                  base.unaligned() ? "records in its channels" : "unpublished output"));
+    }
   }
 
   /**
@@ -175,7 +205,8 @@ public final class Savepoints {
                 new Location(source, Savepoint.getRegionId(spec.region().name())),
                 base,
                 target,
-                link));
+                link,
+                IMPORT_BUDGET));
   }
 
   /**
@@ -296,7 +327,8 @@ public final class Savepoints {
                 new Location(jobStore.getObjectStore(), spec.id()),
                 base,
                 new Location(target, regionId),
-                null);
+                null,
+                EXPORT_BUDGET);
     return exported
         .thenCompose(_ -> period.runInStore(() -> savepoint.writeTo(target, spec.region().name())))
         .thenApply(_ -> savepoint);
@@ -304,7 +336,11 @@ public final class Savepoints {
 
   /** Skips the files that the target reads through {@code targetLink}. */
   private CompletableFuture<?> copyCheckpoint(
-      Location source, Deployment.Base base, Location target, @Nullable SavepointLink targetLink) {
+      Location source,
+      Deployment.Base base,
+      Location target,
+      @Nullable SavepointLink targetLink,
+      CopyBudget budget) {
     return period
         .callStore(
             () ->
@@ -318,7 +354,8 @@ public final class Savepoints {
                         _ ->
                             runConcurrently(
                                 PARALLEL_COPY_COUNT,
-                                shardIndex -> () -> copyObjects(copy, shardIndex, source, target)))
+                                shardIndex ->
+                                    () -> copyObjects(copy, shardIndex, source, target, budget)))
                     .thenCompose(_ -> period.runInStore(copy::checkCopied)));
   }
 
@@ -342,20 +379,24 @@ public final class Savepoints {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void copyObjects(CheckpointCopy copy, int shardIndex, Location source, Location target)
+  private void copyObjects(
+      CheckpointCopy copy, int shardIndex, Location source, Location target, CopyBudget budget)
       throws IOException {
     copy.copyObjects(
         shardIndex,
         PARALLEL_COPY_COUNT,
-        (object, relativeName) -> {
-          if (period.hasEnded()) {
-            throw new IOException("this replica no longer leads");
-          }
-          PinningStore.copyResolved(
-              source.store(),
-              object,
-              target.store(),
-              StoreLayout.getJobPrefix(target.regionId()) + relativeName);
-        });
+        (object, relativeName) ->
+            budget.runCopy(
+                object.sizeBytes(),
+                () -> {
+                  if (period.hasEnded()) {
+                    throw new IOException("this replica no longer leads");
+                  }
+                  PinningStore.copyResolved(
+                      source.store(),
+                      object,
+                      target.store(),
+                      StoreLayout.getJobPrefix(target.regionId()) + relativeName);
+                }));
   }
 }

@@ -6,3 +6,11 @@
 - **Fix.** `OutputEdge` queues the unsent frames when it creates its channels, before a subclass or an operator can write.
 - **Test.** `BackpressureSimulationTest`.
 - **Cost.** None while the job runs.
+
+## Wrong joins are errors
+
+- **Fix.** From format version 5, a fragment has its offset and its frame's CRC-32C. Checkpoints and edge logs store fragments, so earlier versions keep the former layout, and the parts of a stored fragment keep its type.
+- **Stored checkpoints.** A former fragment has only its frame's length. The receiver requires equal lengths that add up, a header at the start of each frame, and no header of a combiner's frame within one. A whole frame between two former fragments is accepted, since 0.4.0 read it correctly. The error names `job rewind` and an earlier savepoint.
+- **Not detectable.** If 0.4.0 has already merged a wrongly joined frame into a window, and its channel is aligned again, the checkpoint looks intact.
+- **Test.** `ChannelRestoreTest`, on both layouts, with and without an edge log.
+- **Cost.** 8 bytes for each fragment, and one CRC-32C of a fragmented frame at each end. A frame that fits its window costs five comparisons.

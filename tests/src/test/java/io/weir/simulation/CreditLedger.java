@@ -41,7 +41,7 @@ final class CreditLedger {
         Account account = getAccount(message);
         account.grantedBytes = Math.max(account.grantedBytes, Bytes.getLong(message, Frames.BODY));
       }
-      case Frames.DATA, Frames.FRAGMENT -> {
+      case Frames.DATA, Frames.FRAGMENT, Frames.CHECKED_FRAGMENT -> {
         Account account = getAccount(message);
         long sentBytes = account.sentBytes.merge(senderId, (long) message.length, Long::sum);
         if (sentBytes > account.grantedBytes) {

@@ -2,9 +2,8 @@ package io.weir.runtime.channel;
 
 import io.weir.api.io.Bytes;
 import io.weir.protocol.net.Network;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * The messages between the workers of a job. Frames are immutable once sent.
@@ -13,7 +12,8 @@ import java.util.List;
  * header:    byte protocol, byte type, short edge, int attempt, long jobSequence, int sourceTask, int targetTask
  * DATA:      long time, int recordsEnd, records, frontier entries (none if unchanged)
  * FRAGMENT:  int totalLength, the next bytes of a DATA frame
- * REFERENCE: long position and int length of a DATA or FRAGMENT frame in the edge's log
+ * CHECKED_FRAGMENT: int totalLength, int offset, int CRC-32C of the DATA frame, its bytes from that offset
+ * REFERENCE: long position and int length of a DATA frame or a fragment in the edge's log
  * MARKER:    long checkpointId, long alignmentNanos
  * GRANT:     long cumulative credit limit, int windowBytes
  * CONTROL:   a message of the checkpoint tree
@@ -32,12 +32,12 @@ public final class Frames {
   public static final byte CONTROL = 5;
   public static final byte BUNDLE = 6;
   public static final byte COMPRESSED = 7;
+  public static final byte CHECKED_FRAGMENT = 8;
 
   public static final int BODY = 24;
   static final int TIME = BODY;
   static final int RECORDS_END = TIME + Long.BYTES;
   static final int RECORDS = RECORDS_END + Integer.BYTES;
-  static final int FRAGMENT_BYTES = BODY + Integer.BYTES;
 
   /** The credit that a frame costs beyond its length, for the objects that hold it. */
   static final int OVERHEAD_BYTES = 64;
@@ -53,7 +53,7 @@ public final class Frames {
   private static final int TYPE = 1;
   private static final int EDGE = 2;
   private static final int ATTEMPT = 4;
-  private static final int JOB_SEQUENCE = 8;
+  static final int JOB_SEQUENCE = 8;
   private static final int SOURCE_TASK = 16;
   private static final int TARGET_TASK = 20;
 
@@ -142,23 +142,23 @@ public final class Frames {
     return frameLength + OVERHEAD_BYTES;
   }
 
-  /** Splits a DATA or FRAGMENT frame into FRAGMENT frames of at most {@code maxLength} bytes. */
-  static List<byte[]> splitFrame(ChannelId channel, byte[] frame, int maxLength) {
-    boolean isFragment = getType(frame) == FRAGMENT;
-    int totalLength = isFragment ? getTotalLength(frame) : frame.length;
-    var fragments = new ArrayList<byte[]>();
-    for (int position = isFragment ? FRAGMENT_BYTES : 0; position < frame.length; ) {
-      int length = Math.min(maxLength - FRAGMENT_BYTES, frame.length - position);
-      byte[] fragment = createFrame(channel, FRAGMENT, FRAGMENT_BYTES + length);
-      Bytes.putInt(fragment, BODY, totalLength);
-      System.arraycopy(frame, position, fragment, FRAGMENT_BYTES, length);
-      fragments.add(fragment);
-      position += length;
-    }
-    return fragments;
+  /** Returns the CRC-32C of {@code frame}. */
+  static int computeChecksum(byte[] frame) {
+    var checksum = new CRC32C();
+    checksum.update(frame);
+    return (int) checksum.getValue();
   }
 
-  static int getTotalLength(byte[] fragment) {
-    return Bytes.getInt(fragment, BODY);
+  /**
+   * Returns true if {@code array} has the header of a DATA frame between the tasks of {@code
+   * channel} at {@code start}. A stored frame can be from another attempt, edge index or job.
+   */
+  static boolean hasDataHeader(ChannelId channel, byte[] array, int start) {
+    return array.length - start >= RECORDS
+        && array[start] == Network.JOB_PROTOCOL
+        && (array[start + TYPE] & ~FLAGS) == DATA
+        && Bytes.getInt(array, start + SOURCE_TASK) == channel.sourceTask()
+        && Bytes.getInt(array, start + TARGET_TASK) == channel.targetTask()
+        && Bytes.getInt(array, start + RECORDS_END) >= RECORDS;
   }
 }

@@ -24,10 +24,15 @@ public final class InputChannel {
   private final CreditAccount credit;
   private final FrameQueue queue;
   private final FrameQueue fragments;
+  private final FrameSequenceCheck sequenceCheck;
   private int framesBeforeMarker = NO_MARKER;
   private @Nullable List<Blob> recordedFrames;
   private byte @Nullable [] openFrame;
   private int position;
+
+  /** True from a restore until the first whole frame is opened. */
+  private boolean restored;
+
   private long time = Times.UNKNOWN;
   private Frontier frontier = new Frontier();
 
@@ -38,6 +43,7 @@ public final class InputChannel {
     this.credit = new CreditAccount(context);
     this.queue = new FrameQueue(context.storage());
     this.fragments = new FrameQueue(context.storage());
+    this.sequenceCheck = new FrameSequenceCheck(context.id());
   }
 
   /** Sends the first grant. The sender has no credit before it. */
@@ -93,6 +99,7 @@ public final class InputChannel {
   public void restoreState(ChannelState state) {
     state.frames().forEach(blob -> queue.addLast(new QueuedFrame(blob)));
     position = state.position();
+    restored = true;
   }
 
   /**
@@ -108,9 +115,14 @@ public final class InputChannel {
       if (frame == null) {
         return false;
       }
-      if (Frames.getType(frame) == Frames.FRAGMENT) {
+      if (Fragments.isFragment(frame)) {
         collectFragment(frame);
       } else {
+        sequenceCheck.checkWholeFrame(frame);
+        if (restored) {
+          sequenceCheck.checkRestoredFrame(frame);
+          restored = false;
+        }
         openFrame = frame;
       }
     }
@@ -160,22 +172,23 @@ public final class InputChannel {
    * completes.
    */
   private void collectFragment(byte[] fragment) {
+    int totalLength = sequenceCheck.addFragment(fragment);
     // Otherwise the window would shrink to its minimum during a large record.
     share.addConsumedBytes(fragment.length);
     removeFirstFrame();
     var queued = new QueuedFrame(fragment);
     fragments.addLast(queued);
-    int totalLength = Frames.getTotalLength(fragment);
-    if (fragments.getByteCount() - (long) fragments.getFrameCount() * Frames.FRAGMENT_BYTES
-        < totalLength) {
+    if (totalLength == 0) {
       fragments.spillBeyondWindow(queued, fragments.getByteCount(), share.getWindowBytes());
       return;
     }
     var frame = new ByteWriter(totalLength);
     while (!fragments.isEmpty()) {
       byte[] part = fragments.takeFirst();
-      frame.writeBytes(part, Frames.FRAGMENT_BYTES, part.length - Frames.FRAGMENT_BYTES);
+      int start = Fragments.getPayloadStart(part);
+      frame.writeBytes(part, start, part.length - start);
     }
+    sequenceCheck.checkJoinedFrame(frame.getArray());
     queue.addFirst(new QueuedFrame(frame.getArray()));
     if (framesBeforeMarker != NO_MARKER) {
       framesBeforeMarker++;

@@ -29,7 +29,7 @@ final class LogAppender {
   void addFrame(byte[] frame) {
     for (byte[] part :
         frame.length > MAX_BATCH_BYTES
-            ? Frames.splitFrame(context.id(), frame, MAX_BATCH_BYTES)
+            ? Fragments.splitFrame(context.id(), frame, MAX_BATCH_BYTES)
             : List.of(frame)) {
       pending.addSpillable(new QueuedFrame(part));
     }
@@ -67,8 +67,8 @@ final class LogAppender {
 
   /** Returns false for references and for frames that carry only progress. */
   private static boolean needsAppend(byte[] frame) {
-    byte type = Frames.getType(frame);
-    return type == Frames.FRAGMENT
-        || (type == Frames.DATA && Bytes.getInt(frame, Frames.RECORDS_END) > Frames.RECORDS);
+    return Fragments.isFragment(frame)
+        || (Frames.getType(frame) == Frames.DATA
+            && Bytes.getInt(frame, Frames.RECORDS_END) > Frames.RECORDS);
   }
 }

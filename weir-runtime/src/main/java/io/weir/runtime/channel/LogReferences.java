@@ -3,7 +3,6 @@ package io.weir.runtime.channel;
 import io.weir.api.io.Bytes;
 import io.weir.api.transport.EdgeLog;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and resolves REFERENCE frames, which stand for a frame in the edge's log. */
@@ -23,7 +22,7 @@ final class LogReferences {
     byte[] frame = Frames.createFrame(channel, Frames.REFERENCE, BATCH_CHECKSUM + Integer.BYTES);
     Bytes.putLong(frame, POSITION, position);
     Bytes.putInt(frame, BATCH_LENGTH, batch.length);
-    Bytes.putInt(frame, BATCH_CHECKSUM, computeChecksum(batch));
+    Bytes.putInt(frame, BATCH_CHECKSUM, Frames.computeChecksum(batch));
     return frame;
   }
 
@@ -63,17 +62,11 @@ final class LogReferences {
   private static byte[] checkBatch(byte[] reference, byte[] batch) {
     if (batch.length != Bytes.getInt(reference, BATCH_LENGTH)
         || (reference.length > BATCH_CHECKSUM
-            && computeChecksum(batch) != Bytes.getInt(reference, BATCH_CHECKSUM))) {
+            && Frames.computeChecksum(batch) != Bytes.getInt(reference, BATCH_CHECKSUM))) {
       throw new IllegalStateException(
           "the edge's log has another batch at position=%d: it lost data or was replaced. The checkpoint needs it, so replace the job by `weir job submit --savepoint`"
               .formatted(Bytes.getLong(reference, POSITION)));
     }
     return batch;
-  }
-
-  private static int computeChecksum(byte[] batch) {
-    var checksum = new CRC32C();
-    checksum.update(batch);
-    return (int) checksum.getValue();
   }
 }

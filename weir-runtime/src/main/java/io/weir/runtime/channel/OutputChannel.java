@@ -259,7 +259,7 @@ public final class OutputChannel {
 
   private void splitFirstFrame() {
     int maxLength = windowBytes / 2 - Frames.OVERHEAD_BYTES;
-    List<byte[]> fragments = Frames.splitFrame(context.id(), unsent.takeFirst(), maxLength);
+    List<byte[]> fragments = Fragments.splitFrame(context.id(), unsent.takeFirst(), maxLength);
     for (int index = fragments.size() - 1; index >= 0; index--) {
       var fragment = new QueuedFrame(fragments.get(index));
       unsent.addFirst(fragment);

@@ -8,6 +8,8 @@ import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.window.PaneAssigner;
 import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.Origins;
+import io.weir.runtime.record.Records;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
@@ -169,8 +171,18 @@ public final class Combiner {
   public void flushSnapshot(RestoredState restored, String section) {
     for (RestoredState.Section<State> stored : restored.readSections(section, State.class)) {
       byte[] entries = stored.blobs().get(stored.value().entriesBlob()).readBytes();
-      AccumulatorTable.readEntries(entries, entries.length, output);
+      AccumulatorTable.readEntries(entries, entries.length, this::writeRestoredEntry);
     }
+  }
+
+  /** Release 0.4.0 and its predecessors stored entries without checking their keys. */
+  private void writeRestoredEntry(long paneStart, StateKey key, ByteReader accumulator) {
+    if (key.length > Records.MAX_KEY_BYTES) {
+      throw new IllegalStateException(
+          "the checkpoint has a record whose keyBytes=%d exceeds the limit of %d: filter such keys with `weir job update`, and repeat the input of the open windows with `weir job rewind`"
+              .formatted(key.length, Records.MAX_KEY_BYTES));
+    }
+    output.writeAccumulator(paneStart, key, accumulator);
   }
 
   private boolean isFull() {
@@ -179,9 +191,17 @@ public final class Combiner {
 
   private void drainTable() {
     mergeBatch();
-    table.drainEntries(output);
+    drainEntries();
     minPaneStart = Long.MAX_VALUE;
     excessMissCount = 0;
+  }
+
+  /** The entries have no positions, so a failure names no record. */
+  private void drainEntries() {
+    int currentOrigin = record.origin;
+    record.origin = Origins.NONE;
+    table.drainEntries(output);
+    record.origin = currentOrigin;
   }
 
   private void mergeBatch() {
@@ -195,32 +215,33 @@ public final class Combiner {
     table.findCandidates(hashes, count, candidateStarts);
     boolean full = isFull();
     int missCount = 0;
-    int index = 0;
-    try {
-      for (; index < count; index++) {
-        if (table.isExhausted()) {
-          table.drainEntries(output);
-          Arrays.fill(candidateStarts, -1);
-        }
-        long paneStart = paneStarts[index];
-        Object accumulator = accumulators[index];
+    for (int index = 0; index < count; index++) {
+      if (table.isExhausted()) {
+        drainEntries();
+        Arrays.fill(candidateStarts, -1);
+      }
+      long paneStart = paneStarts[index];
+      Object accumulator = accumulators[index];
+      try {
         if (table.mergeAccumulator(
             hashes[index], candidateStarts[index], paneStart, keys, index, accumulator)) {
           continue;
         }
+        StateKey key = keys.getKey(index);
         if (full) {
           missCount++;
-          output.writeAccumulator(
-              paneStart, keys.getKey(index), table.encodeAccumulator(accumulator));
+          output.writeAccumulator(paneStart, key, table.encodeAccumulator(accumulator));
         } else {
-          table.insertEntry(hashes[index], paneStart, keys.getKey(index), accumulator);
+          // A checkpoint can store the entry before it becomes a record.
+          Records.checkKeyLength(key.length);
+          table.insertEntry(hashes[index], paneStart, key, accumulator);
         }
+      } catch (RuntimeException failure) {
+        // The failure report names the position of the current record.
+        record.origin = origins[index];
+        record.offset = offsets[index];
+        throw failure;
       }
-    } catch (RuntimeException failure) {
-      // The failure report names the position of the current record.
-      record.origin = origins[index];
-      record.offset = offsets[index];
-      throw failure;
     }
     excessMissCount = Math.max(0, excessMissCount + 2 * missCount - count);
     Arrays.fill(accumulators, 0, count, null);

@@ -2,6 +2,7 @@ package io.weir.runtime.combine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.runtime.record.Origins;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,10 @@ final class DirectMappedKeyCache extends HotKeyCache {
   private final long[] numbers = new long[SLOT_COUNT * FIELD_COUNT];
   private final @Nullable Object[] keys = new Object[SLOT_COUNT];
   private final @Nullable Object[] accumulators = new Object[SLOT_COUNT];
+
+  // The position of an entry's only record.
+  private final int[] origins = new int[SLOT_COUNT];
+  private final long[] offsets = new long[SLOT_COUNT];
 
   /** The indexes of the slots that have an entry. */
   private final short[] usedIndexes = new short[SLOT_COUNT];
@@ -48,6 +53,10 @@ final class DirectMappedKeyCache extends HotKeyCache {
     if (numbers[base + HASH] == hash
         && numbers[base + PANE] == assigner.findPane(timestamp)
         && key.equals(keys[index])) {
+      if (origins[index] != Origins.NONE) {
+        checkKey(key);
+        origins[index] = Origins.NONE;
+      }
       Object stored = requireNonNull(accumulators[index]);
       Object merged = mergeAccumulators.apply(stored, accumulator);
       // A minimum or maximum rarely changes, which spares the collector's write barrier.
@@ -78,6 +87,8 @@ final class DirectMappedKeyCache extends HotKeyCache {
     missCount++;
     keys[index] = key;
     accumulators[index] = accumulator;
+    origins[index] = record.origin;
+    offsets[index] = record.offset;
     int base = index * FIELD_COUNT;
     numbers[base + HASH] = hash;
     numbers[base + PANE] = assigner.findPane(timestamp);
@@ -86,11 +97,13 @@ final class DirectMappedKeyCache extends HotKeyCache {
   }
 
   private void evictEntry(int index) {
-    output.writeEntry(
+    writeEntry(
         requireNonNull(keys[index]),
         requireNonNull(accumulators[index]),
         numbers[index * FIELD_COUNT + FIRST_TIMESTAMP],
-        numbers[index * FIELD_COUNT + LAST_TIMESTAMP]);
+        numbers[index * FIELD_COUNT + LAST_TIMESTAMP],
+        origins[index],
+        offsets[index]);
     keys[index] = null;
     accumulators[index] = null;
   }

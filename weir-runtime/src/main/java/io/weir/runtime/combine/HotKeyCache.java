@@ -4,11 +4,14 @@ import io.weir.api.Aggregation;
 import io.weir.api.NoKey;
 import io.weir.api.Windows;
 import io.weir.api.function.RecordContext;
+import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
 import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.window.PaneAssigner;
 import io.weir.runtime.record.CurrentRecord;
+import io.weir.runtime.record.Records;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -20,6 +23,9 @@ import java.util.function.Function;
  * Merges the accumulators of recent keys as objects, so that a hit encodes nothing. It turns itself
  * off for a while if hits are rare or entries are large. Its subclasses are templates for {@link
  * ClassCopies}, and have every call of user code for a record.
+ *
+ * <p>An entry of one record keeps that record's position for a failure report. A merged entry has
+ * none, since any of its records can be the cause.
  */
 public abstract class HotKeyCache implements Consumer<Object> {
   private static final ClassCopies DIRECT_MAPPED_CACHES =
@@ -60,9 +66,11 @@ public abstract class HotKeyCache implements Consumer<Object> {
   final BinaryOperator<Object> mergeAccumulators;
   final CurrentRecord record;
   final PaneAssigner assigner;
-  final Output output;
+  private final Output output;
   private final Consumer<Object> bypass;
   private final Setup setup;
+  private final Codec<Object> keyCodec;
+  private final ByteWriter keyBytes = new ByteWriter();
   private boolean enabled = true;
 
   /** The records that have not bypassed the cache. */
@@ -80,6 +88,7 @@ public abstract class HotKeyCache implements Consumer<Object> {
     assigner = setup.assigner();
     output = setup.output();
     bypass = setup.bypass();
+    keyCodec = Codecs.forType(setup.keyType());
   }
 
   public static HotKeyCache createCache(Setup setup) {
@@ -135,13 +144,40 @@ public abstract class HotKeyCache implements Consumer<Object> {
 
   abstract void evictEntries();
 
+  /** Passes an entry to the output, with {@code origin} and {@code offset} as its position. */
+  final void writeEntry(
+      Object key,
+      Object accumulator,
+      long firstTimestamp,
+      long lastTimestamp,
+      int origin,
+      long offset) {
+    int currentOrigin = record.origin;
+    long currentOffset = record.offset;
+    record.origin = origin;
+    record.offset = offset;
+    output.writeEntry(key, accumulator, firstTimestamp, lastTimestamp);
+    record.origin = currentOrigin;
+    record.offset = currentOffset;
+  }
+
+  /** Checks the current record's key, before an entry with that key loses its position. */
+  final void checkKey(Object key) {
+    // A character takes at most two bytes, after a short header.
+    if (!(key instanceof String text && text.length() <= Records.MAX_KEY_BYTES / 4)) {
+      keyBytes.setPosition(0);
+      keyCodec.writeValue(key, keyBytes);
+      Records.checkKeyLength(keyBytes.getPosition());
+    }
+  }
+
   final boolean isSampleComplete() {
     return recordCount == sampleEndCount;
   }
 
   final void finishSample(Object key, Object accumulator) {
     int entryBytes =
-        Codecs.forType(setup.keyType()).toBytes(key).length
+        keyCodec.toBytes(key).length
             + Codecs.forType(setup.aggregation().type()).toBytes(accumulator).length;
     enabled = missCount <= MAX_MISS_COUNT && entryBytes <= MAX_ENTRY_BYTES;
     sampleEndCount += SAMPLE_RECORD_COUNT;

@@ -3,12 +3,15 @@ package io.weir.runtime.combine;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.NoKey;
+import io.weir.runtime.record.Origins;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link HotKeyCache} for aligned windows without a key. It holds one pane's accumulator. */
 final class SingleKeyCache extends HotKeyCache {
   private @Nullable Object stored;
   private long firstTimestamp;
+  private int origin;
+  private long offset;
   private long paneStart;
   private long paneEnd;
 
@@ -27,6 +30,7 @@ final class SingleKeyCache extends HotKeyCache {
       if (merged != stored) {
         stored = merged;
       }
+      origin = Origins.NONE;
     } else {
       replaceEntry(accumulator, timestamp);
     }
@@ -38,7 +42,7 @@ final class SingleKeyCache extends HotKeyCache {
   @Override
   void evictEntries() {
     if (stored != null) {
-      output.writeEntry(NoKey.INSTANCE, stored, firstTimestamp, firstTimestamp);
+      writeEntry(NoKey.INSTANCE, stored, firstTimestamp, firstTimestamp, origin, offset);
       stored = null;
     }
   }
@@ -48,6 +52,8 @@ final class SingleKeyCache extends HotKeyCache {
     missCount++;
     stored = requireNonNull(accumulator, "accumulator is null");
     firstTimestamp = timestamp;
+    origin = record.origin;
+    offset = record.offset;
     paneStart = assigner.findPane(timestamp);
     paneEnd = assigner.findPaneEnd(paneStart);
   }

@@ -64,10 +64,17 @@ public final class Records {
     int keyLength = output.getPosition() - start - KEY;
     if (keyLength > MAX_KEY_BYTES) {
       output.setPosition(start);
+      checkKeyLength(keyLength);
+    }
+    Bytes.putShort(output.getArray(), start + KEY_LENGTH, (short) keyLength);
+  }
+
+  /** Throws an IllegalArgumentException if no record can have a key of {@code keyLength} bytes. */
+  public static void checkKeyLength(int keyLength) {
+    if (keyLength > MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
           "keyBytes=" + keyLength + " exceeds the limit of " + MAX_KEY_BYTES);
     }
-    Bytes.putShort(output.getArray(), start + KEY_LENGTH, (short) keyLength);
   }
 
   /** Starts a record that consists of its length and its value. */

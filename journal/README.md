@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A time to live for map entries](expiring-maps.md)
 - [Wall-clock timers that wait for their input](wall-clock-timers.md)
 - [Asynchronous calls](async-calls.md)
+- [Versions that the log has lost](missing-versions.md)
 - [Records that wait for a temporal join](join-wait.md)
 - [A bound for the records that wait for log time](waiting-records.md)
 - [Versions that are a large part of the heap](large-versions.md)

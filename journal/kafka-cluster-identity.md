@@ -27,7 +27,8 @@ A pool tries an address of another cluster once per second. Without that pause, 
 | A parameter `weir.server-id.<bootstrap-servers>`, set at planning (kept) | Every client is built from the parameters, also on the coordinators. The address in the name makes copies and updates to other servers safe. |
 
 Weir cannot tell a migration behind one DNS name from an accident, so the user declares it with `kafka.cluster.id`.
-Settings without a stored id take the one on which the bootstrap servers agree within a second. That costs one more round trip per task, and does not notice that all of them have passed on between two attempts.
+A job that built its settings from a map of its own never saw that parameter, so the runtime now passes the stored ids to each connector of the graph (`StoredServerIdTest`).
+Only a job of 0.3.0 or earlier before its first update, or one whose brokers did not answer the planning, has no stored id. Such settings take the one on which the bootstrap servers agree within a second. That costs one more round trip per task, and does not notice that all of them have passed on between two attempts.
 
 With the check, the same fault left the output at most 0.1 s old, with no stall and no topic or transactional id in the other cluster (one run).
 

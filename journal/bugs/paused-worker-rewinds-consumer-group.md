@@ -16,7 +16,17 @@ A commit keeps a higher attempt that another region has stored, or that region's
 
 **Rejected.** The classic protocol rebalances all source tasks together. A transactional commit needs permissions that a source does not have. A broker before 4.0 has only those, so there the check alone applies.
 
-**Test.** `GroupOffsetsTest`.
+**Failed attempt.** A trial of the classic protocol, with Weir's client on a real broker and a rebalance timeout of 7 s, just above the 5 s between an idle task's commits:
+
+| case | result |
+| --- | --- |
+| The earlier member is paused during the successor's join. | Its commit is refused, but the join blocks the successor's commits and its connection for 7.06 s. |
+| It joins the same generation, and pauses after its read. | Its commit is accepted after the successor's. A removal of members was not tried: each starts another rebalance. |
+| A worker of the previous release commits from outside. | Refused, so a rolling upgrade would stop its commits. |
+
+That delay at each recovery is worse than an offset that is too low until the next commit, from which the job never continues.
+
+**Test.** `GroupOffsetsTest`. `DelayedOffsetCommitTest` shows the old broker as an expected failure.
 
 **Cost.** Two more requests for each commit, at most four times a second, and about five more at an attempt's first.
 The group has members while the job runs, and for up to 45 s after a crash, so Kafka's tools cannot reset or delete it then.

@@ -20,7 +20,10 @@ This assumes that the group is restored from no later time than the log, or [to 
 
 **Rejected.** The signatures of the last few batches would enlarge every checkpoint, and say nothing about a key that was written once, long ago.
 
-**Test.** `CompactedLogTest`. What remains is [an assumption](../../docs/guarantees.md#assumptions): only a comparison of the whole topic with all read records would detect it.
+**Failed attempt.** Ignoring the group's offset, and refusing any surviving batch before the position, detects the log whose group was not restored. It also stopped the 10 cases of `CompactedLogTest` that must continue in an intact log:
+each restart after the last record's key was written again would need `accept-log`. The join's comparison of keys does not apply, since a filter or a reject also leaves a key in the log that the job lacks.
+
+**Test.** `CompactedLogTest`, with that case as an expected failure. What remains is [an assumption](../../docs/guarantees.md#assumptions): only a comparison of the whole topic with all read records would detect it.
 
 **Cost.** Two more numbers and the group's name in each partition's identity; an identity without them still opens. Up to seven requests at a restore whose last batch is compacted.
 Such a restore needs `accept-log` if the group's offset has expired, by default after 7 days, or if it lags across a change of the leader.

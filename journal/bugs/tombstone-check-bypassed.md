@@ -13,7 +13,7 @@
 **Cost.** One `DescribeConfigs` request for each partition every 5 s. A setting that is raised during a stop does not count, even in time. After a long stop, a position error names tombstones even if the topic is not compacted.
 After a restore, a partition's first gap waits for one `OffsetFetch` request.
 
-**Undetectable.** The setting is lowered and raised while the source does not fetch, as during a stop. A refusal that the source may not commit is lost too.
+**Undetectable from the position.** The setting is lowered and raised while the source does not fetch, as during a stop. A refusal that the source may not commit is lost too.
 Compare that with a constant setting, under which compaction removes an overwritten value at the same offset. Kafka keeps no history of a setting and no trace of a removed record, so its responses from the position on are equal.
 The first job must stop, and the second must continue, or no compacted topic could be read after a stop. So no check of the position can be right for both.
 
@@ -21,5 +21,10 @@ The first job must stop, and the second must continue, or no compacted topic cou
 That detected the expired tombstone. But it also stopped a job after a short stop in which one read value was overwritten, which is the normal use of a compacted topic.
 
 A second read must therefore compare keys: the job may continue only if the log still has each key that it has read and not deleted. The log also gains keys, so this is a subset test, and no digest of a bounded size decides it.
-A checkpoint's identity cannot hold a table's keys. The join's state has them, but a source cannot query it. A protocol for that has not been attempted.
-So a setting that is not lowered and raised unobserved is [an assumption](../../docs/guarantees.md#assumptions). `continuesAfterAnUpdateAddsAKeyDecoder` tests the case that must continue.
+A checkpoint's identity cannot hold a table's keys, but the join's state has them.
+
+**Fix.** After a gap, the source reads the partition's keys and sends their 32-bit hashes to the joins [with the gap](../missing-versions.md). A join scans its table once, and fails if it has a live key that the log lacks.
+Keys are compared and not offsets, since a filter or a reject keeps a replaced version in the join. `MissingVersionsTest` and `GapDetectorTest` test that.
+
+**Open.** The read blocks the fetch thread, and the hashes travel in one message, so it ends at 64 MiB, at the partition's share of 262,144 keys, or at the task's buffer memory. For a larger table,
+a setting that is not lowered and raised unobserved remains [an assumption](../../docs/guarantees.md#assumptions). `GapDetectorTest` shows that as an expected failure.

@@ -154,6 +154,19 @@ final class JobRewindTest {
     assertThat(previewRewind(readCount + 3, DROP_STATE).refusal()).contains("readings:forward");
   }
 
+  @SeededTest(seedCount = 2)
+  void refusesTheEarliestOffsetsOnceRetentionHasRemovedUnreadRecords(long seed) {
+    startJob(seed);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    scenario.readings.expireItems(0);
+    assertThat(previewEarliestRewind().refusal()).isNull();
+
+    appendItems(2);
+    scenario.readings.expireItems(0);
+
+    assertThat(previewEarliestRewind().refusal()).contains("readings:forward");
+  }
+
   /** The standby of the small region has prepared the plan that the rewind replaces. */
   @SeededTest(seedCount = 6)
   void keepsARewindThroughTheFailoverToAStandby(long seed) {
@@ -418,6 +431,18 @@ final class JobRewindTest {
 
   private RewindResult previewRewind(int startIndex, Map<String, String> overrides) {
     return (RewindResult) ((Optional<?>) rewindJob(startIndex, overrides, true).join()).get();
+  }
+
+  private RewindResult previewEarliestRewind() {
+    CompletableFuture<?> result =
+        scenario.callLeader(
+            leader ->
+                leader.rewindJob(
+                    "job",
+                    spec -> spec.withParameters(addParameters(DROP_STATE)),
+                    StartPosition.earliest(),
+                    true));
+    return (RewindResult) ((Optional<?>) result.join()).get();
   }
 
   private CompletableFuture<?> rewindJob(

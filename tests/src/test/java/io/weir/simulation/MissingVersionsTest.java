@@ -43,6 +43,7 @@ final class MissingVersionsTest {
   private CompactedLog versions;
   private Random random;
   private Trigger trigger;
+  private boolean writesTombstones = true;
 
   /** The rows that the job has published before a rewind. */
   private int earlierRowCount;
@@ -74,6 +75,8 @@ final class MissingVersionsTest {
     createScenario(seed);
     versions.fetchSize = 1 + random.nextInt(20);
     loseVersions(false);
+    // After a rewind past retention, a deleted key is as unknown as one that never had a version.
+    writesTombstones = trigger != Trigger.REWIND;
     appendEntries(30, true);
     appendHeartbeats();
 
@@ -134,7 +137,7 @@ final class MissingVersionsTest {
     scenario.advanceClock(2000);
     var completeWindows = scenario.readRows("windows");
     while (versions.fetchStartRanges(StartPosition.earliest()).stream()
-        .anyMatch(range -> range.startOffset() < 3)) {
+        .allMatch(range -> range.startOffset() == 0)) {
       versions.truncateLog(false);
     }
 
@@ -213,7 +216,8 @@ final class MissingVersionsTest {
       } else if (draw == 3) {
         versions.appendEntry(CompactedLog.INVISIBLE, key);
       } else {
-        versions.appendEntry(draw == 4 ? CompactedLog.TOMBSTONE : versions.history.size(), key);
+        boolean deletes = draw == 4 && writesTombstones;
+        versions.appendEntry(deletes ? CompactedLog.TOMBSTONE : versions.history.size(), key);
       }
       scenario.advanceClock(1 + random.nextInt(30));
     }

@@ -93,6 +93,11 @@ public record SourceStart(
     return !offsets.isEmpty() && !position.equals("earliest");
   }
 
+  /** Returns true if a log has had records before the start, also if it has removed them since. */
+  public boolean followsRecords() {
+    return skipsRecords() || offsets.stream().anyMatch(offset -> offset > 0);
+  }
+
   /** Returns one sentence for the user. */
   public String describeStart(String sourceId) {
     if (offsets.isEmpty()) {

@@ -28,11 +28,20 @@ import org.jspecify.annotations.Nullable;
 public final class IncompleteWindows {
   private final ToLongFunction<Node> skippedTimeFunction;
   private final BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction;
+
+  /**
+   * True at run time. The start was refused if a window took the results of sessions, so an update
+   * has since connected them, and its options have accepted what they lack.
+   */
+  private final boolean acceptsSessions;
+
   private final Map<Integer, Long> missingTimesByNode = new HashMap<>();
 
   private IncompleteWindows(
       BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction,
-      ToLongFunction<Node> skippedTimeFunction) {
+      ToLongFunction<Node> skippedTimeFunction,
+      boolean acceptsSessions) {
+    this.acceptsSessions = acceptsSessions;
     this.boundsFunction = boundsFunction;
     this.skippedTimeFunction = skippedTimeFunction;
   }
@@ -46,14 +55,15 @@ public final class IncompleteWindows {
     long missingTime =
         windows == null
             ? NOTHING_SKIPPED
-            : findMaxMissingTime(
-                node,
-                boundsFunction,
-                source ->
-                    SourceStart.readFrom(plan, source.name()) instanceof SourceStart start
-                            && !start.exemptIds().contains(node.name())
-                        ? start.maxSkippedTime()
-                        : NOTHING_SKIPPED);
+            : new IncompleteWindows(
+                    boundsFunction,
+                    source ->
+                        SourceStart.readFrom(plan, source.name()) instanceof SourceStart start
+                                && !start.exemptIds().contains(node.name())
+                            ? start.maxSkippedTime()
+                            : NOTHING_SKIPPED,
+                    true)
+                .findInputTime(node);
     if (missingTime == NOTHING_SKIPPED) {
       return node.operation();
     }
@@ -94,7 +104,7 @@ public final class IncompleteWindows {
       Node node,
       BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction,
       ToLongFunction<Node> skippedTimeFunction) {
-    return new IncompleteWindows(boundsFunction, skippedTimeFunction).findInputTime(node);
+    return new IncompleteWindows(boundsFunction, skippedTimeFunction, false).findInputTime(node);
   }
 
   private long findInputTime(Node node) {
@@ -126,7 +136,7 @@ public final class IncompleteWindows {
     }
     return switch (findWindows(node)) {
       case null -> time;
-      case Windows.Session _ -> Times.END;
+      case Windows.Session _ -> acceptsSessions ? time : Times.END;
       case Windows.Aligned aligned -> boundsFunction.apply(node, aligned).findLastTimestamp(time);
     };
   }

@@ -28,7 +28,7 @@ public record RewindGapCheck(
   public void checkPlan(JobPlan plan, UpdateRefusals refusals) throws IOException {
     for (JobPlan.Vertex vertex : plan.vertices()) {
       String id = vertex.id();
-      if (SourceStart.readFrom(plan, id) instanceof SourceStart start && start.skipsRecords()) {
+      if (SourceStart.readFrom(plan, id) instanceof SourceStart start && start.followsRecords()) {
         RewindRules.checkUnreadRecords(id, start, deployment.plan(), readOffsets(id), refusals);
         if (hasRecordsInFlight()) {
           refusals.addFailure(

@@ -92,6 +92,41 @@ final class IncompleteWindowsTest {
     }
   }
 
+  @Test
+  void publishesTheWindowsBehindSessionsThatAnUpdateInsertsAfterARewind() {
+    Job job =
+        (graph, parameters) -> {
+          DataStream<Long> input =
+              graph.readFrom(
+                  "input",
+                  new InputLog(1).createSource(Long.class),
+                  EventTime.<Long>ofLogTime().withoutJumpConfirmation());
+          if (parameters.getString("sessions", "false").equals("true")) {
+            Windows sessions = Windows.session(Duration.ofMillis(150));
+            input =
+                countRecords("first", input.keyBy(Long.class, _ -> 0L), sessions)
+                    .map(Long.class, Result::start);
+          }
+          countRecords(
+                  "window",
+                  input.keyBy(Long.class, _ -> 0L),
+                  Windows.tumbling(Duration.ofSeconds(1)))
+              .map(String.class, result -> result.start() + " " + result.value())
+              .writeTo("output", new JobTestDriverTest.UnreachableSink());
+        };
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInputAt("input", 0, 10_000, 10_000L);
+      driver.pipeInputAt("input", 0, 10_500, 10_500L);
+      driver.rewindJob(START, Map.of("weir.allow-dropped-state", "window"));
+
+      driver.updateJob(job, Map.of("sessions", "true", "weir.allow-partial-results", "first"));
+      driver.pipeInputAt("input", 0, 12_500, 12_500L);
+      driver.finishInput();
+
+      assertThat(readResults(driver)).containsExactly(new Result(12_000, 1));
+    }
+  }
+
   /** The even number waits in the sink for the odd one before it, which waits in the join. */
   @Test
   void dropsTheRecordsThatWaitForTheirOrderAtARewind() {

@@ -3,8 +3,11 @@ package io.weir.connector.kafka.source;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,6 +15,9 @@ import java.util.concurrent.TimeUnit;
  * backlog comes first in every request, and the backlogs take turns behind it. Its records queue
  * behind the previous fetches, so each partition's share follows what the task processes in {@link
  * #MAX_QUEUE_NANOS}.
+ *
+ * <p>Kafka returns a batch above a limit of the request only for the first partition with records.
+ * So a backlog that got nothing in its turn leads the next request.
  */
 final class FetchShare {
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -19,6 +25,10 @@ final class FetchShare {
   private static final int MAX_SHARE_BYTES = 4 * 1024 * 1024;
 
   private final Map<PartitionCursor, Long> lastTurns = new HashMap<>();
+
+  /** The backlogs whose last request was their turn behind the other partitions. */
+  private final Set<PartitionCursor> turnHolders = new HashSet<>();
+
   private long turnCount;
   private volatile int shareBytes = 4 * MIN_SHARE_BYTES;
 
@@ -49,8 +59,17 @@ final class FetchShare {
             cursor -> cursor.isInBacklog() ? lastTurns.getOrDefault(cursor, 0L) : -1));
     List<PartitionCursor> backlogs =
         selected.stream().filter(PartitionCursor::isInBacklog).toList();
-    if (!backlogs.isEmpty()) {
+    Optional<PartitionCursor> starved =
+        backlogs.stream()
+            .filter(cursor -> cursor.lastFetchWasEmpty && turnHolders.contains(cursor))
+            .findFirst();
+    selected.forEach(turnHolders::remove);
+    if (starved.isPresent()) {
+      selected.remove(starved.get());
+      selected.addFirst(starved.get());
+    } else if (!backlogs.isEmpty()) {
       lastTurns.put(backlogs.getFirst(), turnCount);
+      turnHolders.add(backlogs.getFirst());
     }
     if (blockedNanos > MAX_QUEUE_NANOS) {
       shareBytes = Math.max(MIN_SHARE_BYTES, shareBytes / 2);

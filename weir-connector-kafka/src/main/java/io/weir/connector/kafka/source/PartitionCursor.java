@@ -75,6 +75,9 @@ public final class PartitionCursor {
   /** For a bounded read, the last stable offset before the first fetch. */
   long endOffset = Long.MAX_VALUE;
 
+  /** True if the last response to a fetch had no complete batch. */
+  boolean lastFetchWasEmpty;
+
   /** True if the last fetch was a scan for transaction markers. */
   boolean lastFetchWasScan;
 
@@ -213,6 +216,7 @@ public final class PartitionCursor {
       epochRemoved = false;
     }
     offset = batches.nextOffset();
+    lastFetchWasEmpty = batches.lastBatch() == null;
     // A fetch that only restarts a scan does not clear its error.
     if (offset > batches.startOffset() || batches.finished() || !transactions.isScanning()) {
       clearFailure();

@@ -10,6 +10,7 @@ import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.KafkaSource;
 import io.weir.connector.kafka.TestKafka;
 import io.weir.connector.kafka.TestReader;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -220,6 +221,17 @@ final class CompactedLogTest {
 
   @Test
   void refusesALogWithAnotherEarlierRecordBeforeThePosition() {
+    broker.batches = offset -> offset == 3 ? null : createBatch(offset, offset < 2 ? offset : 7);
+
+    assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "replaced-log-compacted",
+      message = "Expecting code to raise a throwable")
+  void refusesAReplacedLogWhoseGroupIsFromALaterBackup() {
+    storedOffset = POSITION;
     broker.batches = offset -> offset == 3 ? null : createBatch(offset, offset < 2 ? offset : 7);
 
     assertThatThrownBy(this::readNextValue).isInstanceOf(InvalidPositionException.class);

@@ -6,8 +6,10 @@ import io.weir.connector.kafka.FakeBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +86,42 @@ final class FetchOrderTest {
       firstBacklogs.add(selected.get(1));
     }
     assertThat(firstBacklogs).filteredOn(behind::equals).hasSize(3);
+  }
+
+  /** As Kafka does, the test returns an oversized batch only for the first partition. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void readsEachBacklogOfOversizedBatchesBesideLivePartitions(long seed) {
+    order.requestFairReads();
+    var random = new Random(seed);
+    var cursors = new ArrayList<PartitionCursor>();
+    int oversizedCount = 1 + random.nextInt(3);
+    int backlogCount = oversizedCount + random.nextInt(3);
+    for (int partition = 0; partition < backlogCount + 2; partition++) {
+      cursors.add(createBacklog(partition, 1000));
+    }
+    List<PartitionCursor> live = cursors.subList(backlogCount, cursors.size());
+    int liveFirstCount = 0;
+
+    for (int fetch = 0; fetch < 4 * backlogCount; fetch++) {
+      live.forEach(cursor -> cursor.unfetchedCount = 0);
+      List<PartitionCursor> selected = order.selectCursors(cursors, true, 0);
+      order.sortCursors(selected);
+      liveFirstCount += live.contains(selected.getFirst()) ? 1 : 0;
+      for (PartitionCursor cursor : selected) {
+        if (cursor.partition >= oversizedCount || cursor.equals(selected.getFirst())) {
+          acceptBatch(cursor, 1000);
+        } else {
+          cursor.acceptData(
+              new FetchResponseData.PartitionData()
+                  .setLastStableOffset(100)
+                  .setRecords(MemoryRecords.EMPTY));
+        }
+      }
+    }
+
+    assertThat(cursors).allMatch(cursor -> cursor.offset >= 3, "has read two further batches");
+    assertThat(liveFirstCount).isGreaterThanOrEqualTo(2 * backlogCount);
   }
 
   /** The broker answers within a millisecond, so only the task limits the fetches. */

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.connector.LogGaps;
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
+import io.weir.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
@@ -94,6 +96,19 @@ final class GapDetectorTest {
 
   @Test
   void reportsTheKeysOfTheWholeLogAfterAGapThatFollowsARestore() throws Exception {
+    assertThat(readKeysAfterCompaction("")).containsExactlyInAnyOrder("0", "2", "3", "5");
+  }
+
+  @Test
+  @ExpectedFailure(value = "tombstone-check-bypassed", message = "the reported keys")
+  void reportsKeysThatExceedTheMemoryOfTheTask() throws Exception {
+    assertThat(readKeysAfterCompaction("x".repeat(100_000)).size())
+        .as("the reported keys")
+        .isEqualTo(4);
+  }
+
+  private List<String> readKeysAfterCompaction(String keySuffix) throws Exception {
+    LongFunction<MemoryRecords> batches = offset -> createKeyedBatch(offset, offset + keySuffix);
     var setting =
         new DescribeConfigsResourceResult().setName("delete.retention.ms").setValue("3600000");
     var result = new DescribeConfigsResult().setConfigs(List.of(setting));
@@ -104,7 +119,7 @@ final class GapDetectorTest {
     var source =
         TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC)
             .withKeyDecoder(String.class, (_, _, _) -> "key");
-    broker.batches = GapDetectorTest::createKeyedBatch;
+    broker.batches = batches;
     broker.setRecordCount(3);
     String identity;
     try (var reader = new TestReader(source, 0)) {
@@ -112,7 +127,7 @@ final class GapDetectorTest {
       identity = reader.reader.getLogIdentity(0);
     }
     // Offset 4 had a tombstone for the key of offset 1.
-    broker.batches = offset -> offset == 1 || offset == 4 ? null : createKeyedBatch(offset);
+    broker.batches = offset -> offset == 1 || offset == 4 ? null : batches.apply(offset);
     broker.setRecordCount(6);
 
     try (var reader = new TestReader(source)) {
@@ -120,12 +135,12 @@ final class GapDetectorTest {
       reader.restorePartition(3, identity);
 
       assertThat(reader.readValues(2)).hasSize(2);
-      assertThat(reader.logKeys).containsExactlyInAnyOrder("0", "2", "3", "5");
+      return reader.logKeys;
     }
   }
 
-  private static MemoryRecords createKeyedBatch(long offset) {
-    byte[] bytes = Long.toString(offset).getBytes(UTF_8);
+  private static MemoryRecords createKeyedBatch(long offset, String key) {
+    byte[] bytes = key.getBytes(UTF_8);
     return MemoryRecords.withRecords(
         offset, Compression.NONE, 0, new SimpleRecord(0, bytes, bytes));
   }

@@ -12,6 +12,7 @@ import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.record.VersionGap;
 import io.weir.runtime.snapshot.SnapshotWriter;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +88,8 @@ final class SourceGaps {
   }
 
   /**
-   * Implements {@link io.weir.api.connector.SourceOutput#reportKeys}. A malformed key may be that
-   * of any version, so the keys then remain unknown.
+   * Implements {@link io.weir.api.connector.SourceOutput#reportKeys}. An undecodable key may be
+   * that of any version, so the keys then remain unknown.
    */
   <K> void addKeys(
       SourcePartition partition, long startOffset, List<byte[]> keys, KeyDecoder<K> keyDecoder) {
@@ -101,7 +102,9 @@ final class SourceGaps {
       K decoded;
       try {
         decoded = keyDecoder.decoder().decodeValue(key, 0, key.length);
-      } catch (MalformedRecordException _) {
+      } catch (UncheckedIOException unavailable) {
+        throw unavailable;
+      } catch (MalformedRecordException | RuntimeException _) {
         return;
       }
       byte[] encoded = Codecs.forType(keyDecoder.type()).toBytes(decoded);

@@ -1,0 +1,42 @@
+# Versions that the log has lost
+
+## Problem
+
+A compacted topic keeps each key's current version, and a join needs the one at the record's time. A gap in the offsets names neither the key nor the record that replaced it, which can be anywhere up to the end of the log.
+Kafka's cleaner (`LogCleaner.shouldRetainRecord`) removes a record if its key has a later offset in the cleaned range, or if it is an expired tombstone. It also removes aborted records and their markers.
+
+## Which lookups stop
+
+Only the last option was built. The others fail on the cases that `MissingVersionsTest` now has.
+
+| option | result |
+| --- | --- |
+| every gap stops the source | No compacted table could be read. |
+| lookups between the neighbors of a gap | Misses the time from the gap until the replacement, if another key's record lies between them. |
+| all lookups up to the end of the log | Stops each replay over a table whose gaps are long past. |
+| **by key, with the versions before and after the lookup** | A version that has survived the cleaning is right. Without one, the lookup is unknown between the gaps, and afterwards only if its key has a later version. |
+
+So the join must have the later versions first, and the source holds its time at the gap until it has read to the end that the log had then. It reads that backlog without pauses, since the lookups wait for it.
+
+## How the joins learn of a gap
+
+| option | result |
+| --- | --- |
+| a record on the versions' edge | It has no key by which a rescaling could move it, passes no keyed function, and changes the stored frames. |
+| **the limits that each checkpoint merges and returns** | They reach every task. The source repeats a gap until all tasks of the joins acknowledge it, and only then releases its time. |
+
+Sources and joins store their gaps in sections of their own, which release 0.4.0 ignores. A join drops a gap once no lookup can be that old.
+
+## Retention
+
+At a submission, a log that starts above offset 0 has a gap like any other. A key whose only version has expired looks like one that never had any, so a later lookup finds none, as the manual says.
+A rewind would replace right rows by such ones, so after it every lookup without a version stops.
+
+## Limits
+
+A replacement that a filter drops or the source rejects leaves no later version, so that lookup stops only between the gaps. Only the next version is examined, so a key's versions must not alternate between partitions.
+The results of windows over a compacted topic are not checked.
+
+## Cost
+
+Without a gap, each lookup has one more comparison, and each fetched batch of versions one more check of its header.

@@ -4,7 +4,8 @@ import io.weir.api.OutputTag;
 
 /**
  * Receives a function's results, which inherit the timestamp and input position of the record in
- * process.
+ * process. An exception from {@code emit} belongs to a later operator, and fails the job even if
+ * the function catches it.
  */
 public interface Collector<R> extends RecordContext {
   void emit(R result);

@@ -35,7 +35,13 @@ public class Emitter implements Collector<Object> {
 
   @Override
   public void emit(Object result) {
-    main.accept(requireNonNull(result, "result is null"));
+    requireNonNull(result, "result is null");
+    try {
+      main.accept(result);
+    } catch (Throwable failure) {
+      keepFailure(failure);
+      throw failure;
+    }
   }
 
   @Override
@@ -47,7 +53,18 @@ public class Emitter implements Collector<Object> {
               + tag.name()
               + ": use getSideOutput(tag), with discard() to drop it");
     }
-    consumer.accept(requireNonNull(result, "result is null"));
+    requireNonNull(result, "result is null");
+    try {
+      consumer.accept(result);
+    } catch (Throwable failure) {
+      keepFailure(failure);
+      throw failure;
+    }
+  }
+
+  /** A consumer that has failed is in no defined state, even if the function catches that. */
+  protected final void keepFailure(Throwable failure) {
+    record.keepFailure(OperatorException.attribute(getOperatorName(), failure));
   }
 
   public final boolean hasSideOutput(OutputTag<?> tag) {

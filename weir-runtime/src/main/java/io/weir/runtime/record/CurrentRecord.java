@@ -1,6 +1,7 @@
 package io.weir.runtime.record;
 
 import io.weir.api.function.RecordContext;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata of the record that a task is processing. */
 public class CurrentRecord implements RecordContext {
@@ -22,6 +23,9 @@ public class CurrentRecord implements RecordContext {
 
   private Stamp stamp = Stamp.NONE;
   private ResultPath resultPath = ResultPath.EMPTY;
+  private @Nullable Failure failure;
+
+  private record Failure(RuntimeException exception, int origin, long offset) {}
 
   public CurrentRecord(int taskIndex) {
     this.taskIndex = taskIndex;
@@ -44,6 +48,26 @@ public class CurrentRecord implements RecordContext {
     this.logTime = Math.min(logTime, Times.END - 1);
     setStamp(Stamp.NONE);
     setResultPath(ResultPath.EMPTY);
+  }
+
+  /** Keeps the first failure that user code can catch, with the position of this record. */
+  public final void keepFailure(RuntimeException exception) {
+    if (failure == null) {
+      failure = new Failure(exception, origin, offset);
+    }
+  }
+
+  /** Throws the kept failure, if any, and returns to its position. */
+  public final void throwKeptFailure() {
+    if (failure instanceof Failure kept) {
+      origin = kept.origin();
+      offset = kept.offset();
+      throw kept.exception();
+    }
+  }
+
+  public final void discardKeptFailure() {
+    failure = null;
   }
 
   public final Stamp getStamp() {

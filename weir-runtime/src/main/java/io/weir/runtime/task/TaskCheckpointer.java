@@ -101,9 +101,11 @@ final class TaskCheckpointer {
 
   /**
    * Takes the steps that are possible now. Returns false if the task must do no work until its
-   * output has drained.
+   * output has drained. Throws a failure that a function has caught, so that no snapshot has its
+   * effects.
    */
   boolean advanceCheckpoint() {
+    setup.context().record().throwKeptFailure();
     Marker current = marker;
     if (current == null) {
       return true;
@@ -136,6 +138,8 @@ final class TaskCheckpointer {
       }
       openSnapshot = takeSnapshot(current);
     }
+    // The preparation of a snapshot can call functions too.
+    setup.context().record().throwKeptFailure();
     if (openSnapshot != null && gate.hasAllMarkers()) {
       finishSnapshot(openSnapshot);
     }

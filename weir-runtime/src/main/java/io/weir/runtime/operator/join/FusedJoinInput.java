@@ -80,7 +80,13 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
   /** Overridden so that each copy has this call site of its own. */
   @Override
   public void emit(Object result) {
-    next.accept(requireNonNull(result, "result is null"));
+    requireNonNull(result, "result is null");
+    try {
+      next.accept(result);
+    } catch (Throwable failure) {
+      keepFailure(failure);
+      throw failure;
+    }
   }
 
   private void joinRecords() {

@@ -163,11 +163,13 @@ final class SegmentBuilder {
       } while (!packing
           && callCount - firstCallCount < CALLS_PER_STEP
           && !setup.context().signals().isUrgent());
+      setup.context().record().throwKeptFailure();
     } catch (UncheckedIOException | OutOfMemoryError failure) {
       throw failure;
     } catch (RuntimeException | Error failure) {
       // The accumulator may be incomplete. The close repeats the call, and reports its failure.
       LOGGER.debug("a speculative call of {} has failed with {}", window, failure.getClass());
+      setup.context().record().discardKeptFailure();
       return Progress.FAILED;
     } finally {
       functionContext.deferWrites(null);

@@ -1,0 +1,9 @@
+# A caught exception repeats the results of a broadcast join
+
+- **Found by** independent testing of c5f77139.
+- **Symptom.** A `flatMap` had `try { emit(parse(text)) } catch (RuntimeException e) { emit(DEAD_LETTERS, ...) }`, and the function of a broadcast join behind it threw once. 50 uploads were charged twice, another became a dead letter, and the job did not restart.
+- **Cause.** Later operators of a task run inside `emit`. The join, the combiners and the edges collect records, and are in no defined state after an exception. Only its arrival at the task caused a rollback.
+- **Fix.** `emit` keeps any failure that passes through it, with the record's position. The task throws it before its next step, and before a snapshot completes. A speculative call discards it, since the close repeats that call.
+- **Rejected.** Making each operator resumable: the caught failure can belong to another record of its batch, so the function would still treat the wrong one.
+- **Test.** `CaughtExceptionTest`, with four kinds of catching function and four of failing operator.
+- **Cost.** A function can no longer catch the exception of a later `map`. `emit` has a handler, and no further instruction on its normal path.

@@ -77,6 +77,51 @@ final class UnstampedRecordsUpdateTest {
         .containsExactly(11, 12, 13, 14, 15, 16, 17, 18, 19, 20);
   }
 
+  @SeededTest(seedCount = 4)
+  void refusesAKeyedSinkWhileResultsMayBeInTheChannelsOfAFailingJob(long seed) {
+    var scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (_, graph) -> {
+              graph.writeRows(graph.getReadings(), "copied", Item.class);
+              boolean isCorrected = graph.isEnabled("corrected");
+              DataStream<Counted> shuffled =
+                  graph
+                      .countItems(graph.getReadings(), "count")
+                      .keyBy(Integer.class, Counted::id)
+                      .process(
+                          "shuffle",
+                          Counted.class,
+                          (row, context) -> {
+                            if (row.count() > 10 && !isCorrected) {
+                              throw new IllegalStateException("injected failure");
+                            }
+                            context.emit(row);
+                          });
+              if (graph.isEnabled("updated")) {
+                graph.writeRows(shuffled, "rows", Counted.class);
+              }
+            });
+    scenario.submitJob(Map.of());
+    appendReadings(scenario);
+    appendReadings(scenario);
+    Map<String, String> correctionWithSink = Map.of("corrected", "true", "updated", "true");
+
+    assertThat(scenario.updateJob(correctionWithSink))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContainingAll("in the channels to shuffle", "shuffle:order");
+    assertThat(scenario.updateJob(Map.of("corrected", "true"))).isCompleted();
+    scenario.checkReadings("copied");
+    assertThat(scenario.updateJob(correctionWithSink)).isCompleted();
+
+    appendReadings(scenario);
+    scenario.waitUntil(() -> scenario.readRows("rows").size() >= 10);
+    assertThat(scenario.readColumn("rows", "count"))
+        .containsExactly(21, 22, 23, 24, 25, 26, 27, 28, 29, 30);
+  }
+
   @Test
   void keepsOnlyTheOffsetOrderOfThoseResultsIfPartialResultsAreAllowed() {
     UpdateScenario scenario = startJobWithoutStamps(0);

@@ -24,6 +24,8 @@ public record WaitingRecordCheck(
     JOIN_BLOBS,
     /** A reorder buffer, a sorter or the inputs of pending calls, if it has one of them. */
     INPUT_BUFFER,
+    /** Only its input channels. */
+    CHANNELS,
     /** Windows or timers. The checkpoint's index does not show whether any is pending. */
     KEYED_STATE
   }
@@ -40,8 +42,10 @@ public record WaitingRecordCheck(
     InputGraph newInputs = InputGraph.readFrom(plan);
     var checks = new ArrayList<WaitingRecordCheck>();
 
-    if (Retention.findValues(vertex, Retention.UNSTAMPED_RESULTS) != null
-        && Retention.listStampedIds(plan).contains(vertex.id())) {
+    boolean gainsStamps =
+        Retention.findValues(vertex, Retention.STAMPS) == null
+            && Retention.listStampedIds(plan).contains(vertex.id());
+    if (gainsStamps && Retention.findValues(vertex, Retention.UNSTAMPED_RESULTS) != null) {
       checks.add(
           new WaitingRecordCheck(
               UpdateCheck.UNKNOWN_ORDER,
@@ -54,6 +58,14 @@ public record WaitingRecordCheck(
                           ? "operator"
                           : "join",
                       vertex.id())));
+    } else if (gainsStamps && receivesStatefulResults(vertex.id(), previous, oldInputs)) {
+      checks.add(
+          new WaitingRecordCheck(
+              UpdateCheck.UNKNOWN_ORDER,
+              vertex.id(),
+              Storage.CHANNELS,
+              "results of a stateful operator may be in the channels to %s without their emission order, so a new consumer would get those of different input partitions in any order"
+                  .formatted(vertex.id())));
     }
     for (String id : vertex.listOperatorIds()) {
       // One function has already decided on such a record, and another will decide on its copy.
@@ -93,11 +105,24 @@ public record WaitingRecordCheck(
       refusals.addFailure(check, operatorId, cause + ": " + createAdvice(base, false));
       return;
     }
+    if (storage == Storage.CHANNELS) {
+      return;
+    }
     var vertex = new CheckpointAssembler(store, jobId, 0);
     vertex.addVertex(store, jobId, base, vertexIndex);
     if (storage == Storage.JOIN_BLOBS ? vertex.hasBlobs(0) : vertex.hasBufferedInput()) {
       refusals.addFailure(check, operatorId, cause + ": " + createAdvice(base, true));
     }
+  }
+
+  private static boolean receivesStatefulResults(String id, JobPlan plan, InputGraph inputs) {
+    return inputs.countPaths(id, 0, null).keySet().stream()
+        .anyMatch(
+            connection ->
+                plan.findOperator(connection.producerId())
+                        instanceof OperatorDescription.Keyed keyed
+                    && keyed.kind() != OperatorDescription.Kind.TEMPORAL_JOIN
+                    && plan.hasState(keyed));
   }
 
   private static Storage findStorage(String id, JobPlan plan, InputGraph inputs) {
@@ -115,6 +140,9 @@ public record WaitingRecordCheck(
   private String createAdvice(Deployment.Base base, boolean awaitsVersions) {
     if (base.savepoint()) {
       return "restore the savepoint with the JAR and the parameters that wrote it, and for one of release 0.3.0 or earlier also pass them with --previous-jar and --previous-param";
+    }
+    if (storage == Storage.CHANNELS) {
+      return "correct the job first, and add that consumer once it runs";
     }
     return awaitsVersions || check == UpdateCheck.UNKNOWN_ORDER
         ? "repeat the command once the versions have passed all records, and no call of a mapAsync is pending"

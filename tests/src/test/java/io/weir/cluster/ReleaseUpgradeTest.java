@@ -45,7 +45,9 @@ final class ReleaseUpgradeTest {
     "0.2.0, false",
     "0.2.0-regions, true",
     "0.3.0, false",
-    "0.3.0-regions, true"
+    "0.3.0-regions, true",
+    "0.4.0, false",
+    "0.4.0-regions, true"
   })
   void continuesExactly(String release, boolean usesRegions) throws Exception {
     extractArchive(ReleaseWorkload.FIXTURE_DIRECTORY.resolve(release + ".zip"));

@@ -108,7 +108,7 @@ final class FormatCompatibilityTest {
 
   private static boolean isShippedModule(Path directory) {
     String name = directory.getFileName().toString();
-    return name.startsWith("weir-") && !name.equals("weir-testing") && Files.isDirectory(directory);
+    return name.startsWith("weir-") && Files.isDirectory(directory);
   }
 
   private static void addTypes(Path file) throws IOException {

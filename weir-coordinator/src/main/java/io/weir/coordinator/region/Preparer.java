@@ -8,6 +8,7 @@ import io.weir.coordinator.planning.RegionChange;
 import io.weir.coordinator.state.JobStore;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CheckpointLogs;
+import io.weir.protocol.job.ClassScope;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.net.NodeAddress;
@@ -159,10 +160,10 @@ final class Preparer {
   }
 
   private List<NodeAddress> listReceivers(RegionChange target, Placement placement) {
-    // The workers of a small region compile a new JAR's code beforehand.
+    // The workers of a small region compile new classes beforehand.
     if (!target.plan().hasSameTasks(running.plan())
         || (RegionPlacer.isSmall(running)
-            && !target.spec().jarObject().equals(running.job().jarObject()))) {
+            && !ClassScope.of(target.spec()).equals(ClassScope.of(running.job())))) {
       return placement.workers();
     }
     Placement current = running.placement();

@@ -44,7 +44,7 @@ final class CodeDigests {
     return hashText(job.jarObject() + selectRelevant(SecretMask.maskForDigest(job.parameters())));
   }
 
-  private static Map<String, String> selectRelevant(Map<String, String> parameters) {
+  static Map<String, String> selectRelevant(Map<String, String> parameters) {
     var relevant = new TreeMap<>(parameters);
     relevant.keySet().removeIf(name -> !RuntimeParameters.affectsResults(name));
     return relevant;

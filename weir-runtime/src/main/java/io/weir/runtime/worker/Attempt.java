@@ -61,6 +61,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   final JobStorage storage;
   private final StoreLoaders loaders;
   private final JobScope scope;
+  private final JobLoader.Lease classLease;
   private final WorkerServices services;
   private final Executor jobMailbox;
   private final long startNanos;
@@ -131,6 +132,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
             services.coordinator(),
             services.buffers().getTotalBytes());
     checkpointNode = new CheckpointNode(context, this, links);
+    classLease = services.jobLoader().retainClasses(deployment.job());
   }
 
   /**
@@ -170,6 +172,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
     loaders.closeLoaders();
     links.closeLogs();
     checkpointNode.abandonCheckpoint();
+    classLease.releaseClasses();
     return states;
   }
 
@@ -302,6 +305,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   @Override
   public void reportFailure(JobError unmaskedError) {
     if (!stopped && failed.compareAndSet(false, true)) {
+      services.jobLoader().handleFailure(deployment.job(), unmaskedError);
       JobError error = new SecretMask(deployment.job().parameters()).maskError(unmaskedError);
       LOGGER.warn(
           "job={} attempt={} failed in operator={} {}: {}",

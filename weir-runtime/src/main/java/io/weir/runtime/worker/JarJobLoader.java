@@ -1,11 +1,12 @@
 package io.weir.runtime.worker;
 
 import io.weir.api.Job;
-import io.weir.api.io.ContextClassLoader;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
+import io.weir.protocol.job.ClassScope;
 import io.weir.protocol.job.JarObjects;
+import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -14,52 +15,42 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.sql.Driver;
-import java.sql.DriverManager;
-import java.util.LinkedHashMap;
-import java.util.ServiceConfigurationError;
-import java.util.ServiceLoader;
-import java.util.jar.JarFile;
-import java.util.jar.Manifest;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Loads job JARs from the store. The last few stay loaded, so that their compiled code serves later
- * attempts and jobs.
+ * Loads job JARs from the store, once for each {@link ClassScope}. Classes stay loaded while they
+ * have a lease. So do the last few without one, whose compiled code may serve a later attempt.
  */
 public final class JarJobLoader implements JobLoader {
   /** The manifest attribute that names the job's class. */
   public static final String JOB_ATTRIBUTE = "Weir-Job";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(JarJobLoader.class);
-  private static final int MAX_LOADED_JARS = 8;
+  private static final int MAX_UNUSED_SCOPES = 8;
   private static final String UPLOAD_ADVICE = ". Upload the JAR again with job update --jar";
 
-  /** Has its own lock, since a download or a job's static initializer can block indefinitely. */
-  private final class LoadedJar {
-    private final String jarObject;
+  /** The loader's lock guards all fields. */
+  private static final class Entry {
+    /** Held during a download and a job's static initializer, which can block indefinitely. */
+    final Object loadLock = new Object();
+
+    int leaseCount;
+
+    /** Set only while there is a lease. */
+    @Nullable JobClasses classes;
 
     /** Soft, so that the static fields of a job that no longer runs cannot exhaust the heap. */
-    private SoftReference<Class<? extends Job>> reference = new SoftReference<>(null);
-
-    LoadedJar(String jarObject) {
-      this.jarObject = jarObject;
-    }
-
-    synchronized Class<? extends Job> getJobClass() throws IOException {
-      Class<? extends Job> jobClass = reference.get();
-      if (jobClass == null) {
-        jobClass = loadJobClass(jarObject);
-        reference = new SoftReference<>(jobClass);
-      }
-      return jobClass;
-    }
+    SoftReference<JobClasses> unusedClasses = new SoftReference<>(null);
   }
 
   private final ObjectStore store;
   private final Path directory;
-  private final LinkedHashMap<String, LoadedJar> jarsByName = new LinkedHashMap<>();
+  private final Map<ClassScope, Entry> entries = new HashMap<>();
+  private final SequencedSet<ClassScope> unusedScopes = new LinkedHashSet<>();
 
   public JarJobLoader(ObjectStore store, Path directory) {
     this.store = store;
@@ -68,38 +59,94 @@ public final class JarJobLoader implements JobLoader {
 
   @Override
   public Job loadJob(JobSpec job) throws IOException {
-    return createJob(getJar(job.jarObject()).getJobClass());
+    ClassScope scope = ClassScope.of(job);
+    Entry entry = retainEntry(scope);
+    try {
+      return loadClasses(scope, entry).createJob();
+    } finally {
+      releaseEntry(scope, entry);
+    }
   }
 
   /** Returns an instance of the job in a local JAR. */
   public static Job loadJob(Path file) throws IOException {
-    return createJob(openJobClass(file));
+    return new JobClasses(file).createJob();
   }
 
-  private static Job createJob(Class<? extends Job> jobClass) {
-    try (var _ = new ContextClassLoader(jobClass)) {
-      return jobClass.getConstructor().newInstance();
-    } catch (ReflectiveOperationException exception) {
-      throw new IllegalArgumentException(
-          "cannot call the public constructor of " + jobClass.getName() + " without parameters",
-          exception);
+  @Override
+  public Lease retainClasses(JobSpec job) {
+    ClassScope scope = ClassScope.of(job);
+    Entry entry = retainEntry(scope);
+    var isReleased = new AtomicBoolean();
+    return () -> {
+      if (!isReleased.getAndSet(true)) {
+        releaseEntry(scope, entry);
+      }
+    };
+  }
+
+  /**
+   * The JVM never repeats a static initializer that has failed, and names the error in the trace of
+   * each later use. The present leases keep their classes.
+   */
+  @Override
+  public synchronized void handleFailure(JobSpec job, JobError error) {
+    if (error.stackTrace().contains(ExceptionInInitializerError.class.getName())) {
+      ClassScope scope = ClassScope.of(job);
+      entries.remove(scope);
+      unusedScopes.remove(scope);
     }
   }
 
-  private synchronized LoadedJar getJar(String jarObject) {
-    LoadedJar jar = jarsByName.computeIfAbsent(jarObject, LoadedJar::new);
-    jarsByName.putLast(jarObject, jar);
-    if (jarsByName.size() > MAX_LOADED_JARS) {
-      jarsByName.pollFirstEntry();
+  private synchronized Entry retainEntry(ClassScope scope) {
+    Entry entry = entries.computeIfAbsent(scope, _ -> new Entry());
+    if (entry.leaseCount++ == 0) {
+      unusedScopes.remove(scope);
+      entry.classes = entry.unusedClasses.get();
+      if (entry.classes != null) {
+        entry.classes.setDriversRegistered(true);
+      }
     }
-    return jar;
+    return entry;
+  }
+
+  private synchronized void releaseEntry(ClassScope scope, Entry entry) {
+    if (--entry.leaseCount > 0) {
+      return;
+    }
+    if (entry.classes != null) {
+      entry.classes.setDriversRegistered(false);
+    }
+    entry.unusedClasses = new SoftReference<>(entry.classes);
+    entry.classes = null;
+    if (entry.equals(entries.get(scope))) {
+      unusedScopes.add(scope);
+      if (unusedScopes.size() > MAX_UNUSED_SCOPES) {
+        entries.remove(unusedScopes.removeFirst());
+      }
+    }
+  }
+
+  private JobClasses loadClasses(ClassScope scope, Entry entry) throws IOException {
+    synchronized (entry.loadLock) {
+      synchronized (this) {
+        if (entry.classes != null) {
+          return entry.classes;
+        }
+      }
+      JobClasses classes = downloadClasses(scope.jarObject());
+      synchronized (this) {
+        entry.classes = classes;
+      }
+      return classes;
+    }
   }
 
   /**
    * The class loader keeps the file open, so it is deleted at once and a crash leaves nothing
    * behind.
    */
-  private Class<? extends Job> loadJobClass(String jarObject) throws IOException {
+  private JobClasses downloadClasses(String jarObject) throws IOException {
     ObjectInfo jar =
         store.listObjects(jarObject, "").stream()
             .filter(object -> object.name().equals(jarObject))
@@ -115,7 +162,7 @@ public final class JarJobLoader implements JobLoader {
     }
   }
 
-  private Class<? extends Job> loadThroughFile(ObjectInfo jar, Path parent) throws IOException {
+  private JobClasses loadThroughFile(ObjectInfo jar, Path parent) throws IOException {
     Path file = Files.createTempFile(Files.createDirectories(parent), "job-", ".jar");
     try {
       MessageDigest digest = JarObjects.createDigest();
@@ -130,57 +177,9 @@ public final class JarJobLoader implements JobLoader {
                 + " is corrupt: its bytes do not match the SHA-256 in its name"
                 + UPLOAD_ADVICE);
       }
-      return openJobClass(file);
+      return new JobClasses(file);
     } finally {
       Files.deleteIfExists(file);
-    }
-  }
-
-  private static Class<? extends Job> openJobClass(Path file) throws IOException {
-    String className = readJobClassName(file);
-    var loader = new OpenJarClassLoader(file);
-    try {
-      Class<? extends Job> jobClass = loader.loadClass(className).asSubclass(Job.class);
-      if (loader.findResource("META-INF/services/java.sql.Driver") != null) {
-        registerDrivers(loader);
-      }
-      try (var _ = new ContextClassLoader(jobClass)) {
-        Class.forName(className, true, loader);
-      }
-      return jobClass;
-    } catch (ClassNotFoundException | ClassCastException exception) {
-      throw new IllegalArgumentException(
-          JOB_ATTRIBUTE
-              + "="
-              + className
-              + " is not a class of the JAR that implements "
-              + Job.class.getName(),
-          exception);
-    }
-  }
-
-  /** DriverManager looks for drivers only once, and only in its first caller's context. */
-  private static void registerDrivers(ClassLoader loader) {
-    try (var _ = new ContextClassLoader(JarJobLoader.class)) {
-      var _ = DriverManager.getDrivers();
-      ServiceLoader.load(Driver.class, loader).forEach(_ -> {});
-    } catch (ServiceConfigurationError | LinkageError failure) {
-      LOGGER.warn("cannot load a JDBC driver of the job's JAR: {}", failure.toString());
-    }
-  }
-
-  private static String readJobClassName(Path file) throws IOException {
-    try (var jar = new JarFile(file.toFile())) {
-      Manifest manifest = jar.getManifest();
-      String className =
-          manifest == null ? null : manifest.getMainAttributes().getValue(JOB_ATTRIBUTE);
-      if (className == null) {
-        throw new IllegalArgumentException(
-            "the JAR's manifest has no attribute "
-                + JOB_ATTRIBUTE
-                + ": add it, or pass --class to the job command");
-      }
-      return className;
     }
   }
 }

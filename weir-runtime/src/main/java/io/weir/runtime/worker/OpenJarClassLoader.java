@@ -122,6 +122,14 @@ final class OpenJarClassLoader extends URLClassLoader {
     return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
   }
 
+  /** Defines a class of the worker again, as one of this loader. It must have no nested class. */
+  Class<?> defineCopy(Class<?> type) throws IOException {
+    try (InputStream input = getParent().getResourceAsStream(toResourceName(type.getName()))) {
+      byte[] bytes = input.readAllBytes();
+      return defineClass(type.getName(), bytes, 0, bytes.length);
+    }
+  }
+
   private boolean prefersJar(String resourceName) {
     String directory = resourceName.substring(0, resourceName.lastIndexOf('/') + 1);
     String prefix = directory.replace('/', '.');

@@ -3,6 +3,7 @@ package io.weir.runtime.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.Backoff;
+import io.weir.protocol.job.ClassScope;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
@@ -46,6 +47,7 @@ final class Preparation {
   private final @Nullable JobSpec runningJob;
   private volatile @Nullable JobSpec loadedJob;
   private @Nullable DryRun dryRun;
+  private JobLoader.Lease classLease = () -> {};
   private int dryRunCount;
 
   /** {@link Long#MAX_VALUE} while a dry run is in progress, or none is needed. */
@@ -71,6 +73,7 @@ final class Preparation {
   synchronized StoreLoaders takeLoaders() {
     closed = true;
     stopDryRun();
+    classLease.releaseClasses();
     return loaders;
   }
 
@@ -79,20 +82,31 @@ final class Preparation {
     var base = new BaseCheckpoint(next, storage);
     Map<TaskId, StoreLoader> loadersByTask =
         loaders.retainLoaders(next.plan(), listLoadingTasks(next, base));
-    WorkerServices scoped = services.withScope(next.job());
+    retainClasses(next.job());
     // The collector can delete the base's indexes within a second, so they are read first, and a
     // dry run waits for the round after the one that loads the code.
-    return CompletableFuture.supplyAsync(
-            () -> {
-              CompletableFuture<?> stores = startLoads(base, loadersByTask);
-              if (next.job().equals(loadedJob)) {
-                return CompletableFuture.allOf(stores, startDryRunIfDue(scoped, next, base));
-              }
-              loadCode(scoped, next);
-              return stores;
-            },
-            scoped.scheduler()::executeBlocking)
-        .thenCompose(pending -> pending);
+    return services.callInScope(
+        next.job(),
+        scoped ->
+            CompletableFuture.supplyAsync(
+                    () -> {
+                      CompletableFuture<?> stores = startLoads(base, loadersByTask);
+                      if (next.job().equals(loadedJob)) {
+                        return CompletableFuture.allOf(
+                            stores, startDryRunIfDue(scoped, next, base));
+                      }
+                      loadCode(scoped, next);
+                      return stores;
+                    },
+                    scoped.scheduler()::executeBlocking)
+                .thenCompose(pending -> pending.thenRun(() -> {})));
+  }
+
+  /** Replaces the lease, which a closed preparation no longer needs. */
+  private synchronized void retainClasses(JobSpec job) {
+    JobLoader.Lease previous = classLease;
+    classLease = closed ? () -> {} : services.jobLoader().retainClasses(job);
+    previous.releaseClasses();
   }
 
   /** Omits the tasks that would roll back in place. */
@@ -138,7 +152,7 @@ final class Preparation {
     WarmUp.loadJob(scoped, next);
     try {
       boolean compiled =
-          runningJob != null && runningJob.jarObject().equals(next.job().jarObject());
+          runningJob != null && ClassScope.of(runningJob).equals(ClassScope.of(next.job()));
       boolean needed = !compiled && DryRun.isAllowed(scoped.buildGraph(next.job()), next);
       synchronized (this) {
         dryRunCount = 0;

@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +55,10 @@ public final class WorkerRuntime implements JobHost {
    * frames.
    */
   private static final long ENDED_PEER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private interface JobCall<T> {
+    T callJob(WorkerServices scoped) throws IOException;
+  }
 
   private final WorkerServices services;
   private final Map<Long, JobRuntime> jobsBySequence = new ConcurrentHashMap<>();
@@ -126,10 +129,9 @@ public final class WorkerRuntime implements JobHost {
   @Override
   public CompletableFuture<PlannedJob> planJob(
       JobSpec job, int threadCount, @Nullable JobPlan previousPlan) {
-    WorkerServices scoped = services.withScope(job);
     return submitBlockingCall(
-        scoped,
-        () -> {
+        job,
+        scoped -> {
           // Refuses an invalid value before a deployment reads it.
           RelayTable.readMinWorkerCount(job.parameters());
           WriteGroups.readMinWorkerCount(job.parameters());
@@ -140,7 +142,7 @@ public final class WorkerRuntime implements JobHost {
           }
           var parameters = new Parameters(job.parameters());
           JobSpec observed = job.withParameters(parameters.asMap());
-          PhysicalGraph graph = scoped.buildGraph(observed);
+          PhysicalGraph graph = scoped.buildGraph(job, observed.parameters());
           JobPlan plan =
               new Planner(graph, job, previousPlan)
                   .createPlan(
@@ -162,9 +164,9 @@ public final class WorkerRuntime implements JobHost {
 
   @Override
   public CompletableFuture<JobPlan> describePlan(JobSpec job, JobPlan plan) {
-    WorkerServices scoped = services.withScope(job);
-    return CompletableFuture.supplyAsync(
-        () -> {
+    return submitBlockingCall(
+        job,
+        scoped -> {
           try {
             return StoredPlans.describePlan(plan, scoped.buildGraph(job));
           } catch (IOException exception) {
@@ -179,37 +181,35 @@ public final class WorkerRuntime implements JobHost {
                             ? failure.getMessage()
                             : failure));
           }
-        },
-        scoped.scheduler()::executeBlocking);
+        });
   }
 
   @Override
   public CompletableFuture<String> findRefusal(JobSpec job, JobPlan plan) {
-    WorkerServices scoped = services.withScope(job);
-    return CompletableFuture.supplyAsync(
-        () -> {
+    return submitBlockingCall(
+        job,
+        scoped -> {
           try {
             return GraphChecks.findRefusal(scoped.buildGraph(job), plan).orElse("");
           } catch (IOException exception) {
             throw new UncheckedIOException(exception.getMessage(), exception);
           }
-        },
-        scoped.scheduler()::executeBlocking);
+        });
   }
 
   @Override
   public CompletableFuture<JobPlan> checkRestore(Deployment deployment) {
-    return new SavepointSinks(services.withScope(deployment.job()), deployment).checkShards();
+    return services.callInScope(
+        deployment.job(), scoped -> new SavepointSinks(scoped, deployment).checkShards());
   }
 
   @Override
   public CompletableFuture<?> checkConnections(JobSpec job) {
-    WorkerServices scoped = services.withScope(job);
     return submitBlockingCall(
-        scoped,
-        () -> {
+        job,
+        scoped -> {
           ConnectionCheck.checkRegion(scoped.buildGraph(job), job, services.logTransports());
-          return null;
+          return true;
         });
   }
 
@@ -218,9 +218,12 @@ public final class WorkerRuntime implements JobHost {
     if (deployment.base() != null) {
       return getJob(deployment.job().getFrameKey()).prepareAttempt(deployment);
     }
-    WorkerServices scoped = services.withScope(deployment.job());
-    return CompletableFuture.runAsync(
-        () -> WarmUp.loadJob(scoped, deployment), scoped.scheduler()::executeBlocking);
+    return submitBlockingCall(
+        deployment.job(),
+        scoped -> {
+          WarmUp.loadJob(scoped, deployment);
+          return true;
+        });
   }
 
   @Override
@@ -319,22 +322,25 @@ public final class WorkerRuntime implements JobHost {
   }
 
   /** An {@link OutOfMemoryError} reaches the scheduler instead of the returned future. */
-  private static <T extends @Nullable Object> CompletableFuture<T> submitBlockingCall(
-      WorkerServices scoped, Callable<T> call) {
+  private <T> CompletableFuture<T> submitBlockingCall(JobSpec job, JobCall<T> call) {
     var result = new CompletableFuture<T>();
-    scoped
-        .scheduler()
-        .executeBlocking(
-            () -> {
-              try {
-                result.complete(call.call());
-              } catch (OutOfMemoryError error) {
-                throw error;
-              } catch (Throwable failure) {
-                result.completeExceptionally(failure);
-              }
-            });
-    return result;
+    return services.callInScope(
+        job,
+        scoped -> {
+          scoped
+              .scheduler()
+              .executeBlocking(
+                  () -> {
+                    try {
+                      result.complete(call.callJob(scoped));
+                    } catch (OutOfMemoryError error) {
+                      throw error;
+                    } catch (Throwable failure) {
+                      result.completeExceptionally(failure);
+                    }
+                  });
+          return result;
+        });
   }
 
   private JobRuntime getJob(long sequence) {

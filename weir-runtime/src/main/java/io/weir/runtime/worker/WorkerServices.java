@@ -8,9 +8,13 @@ import io.weir.protocol.job.CoordinatorClient;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.Network;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.runtime.task.Failures;
 import io.weir.state.checkpoint.StateBackend;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker's jobs share. */
 record WorkerServices(
@@ -26,17 +30,37 @@ record WorkerServices(
         otherScheduler, network, coordinator, stateBackend, jobLoader, logTransports, otherBuffers);
   }
 
-  /** Returns the services for calls of {@code job} outside an attempt. */
-  WorkerServices withScope(JobSpec job) {
-    return withResources(new JobScope(scheduler, new AttemptId(job.id(), 0)), buffers);
+  /**
+   * Starts a call of {@code job} outside an attempt. It gets the services of the job's scope, and
+   * holds the job's classes until its result completes.
+   */
+  <T extends @Nullable Object> CompletableFuture<T> callInScope(
+      JobSpec job, Function<WorkerServices, CompletableFuture<T>> call) {
+    JobLoader.Lease lease = jobLoader.retainClasses(job);
+    CompletableFuture<T> result =
+        call.apply(withResources(new JobScope(scheduler, new AttemptId(job.id(), 0)), buffers));
+    var _ =
+        result.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                jobLoader.handleFailure(job, Failures.describeFailure(failure, ""));
+              }
+              lease.releaseClasses();
+            });
+    return result;
   }
 
   /** Builds a new instance of the job's graph, in an action of the scheduler. May block. */
   PhysicalGraph buildGraph(JobSpec job) throws IOException {
+    return buildGraph(job, job.parameters());
+  }
+
+  /** The graph reads the job's parameters through {@code parameters}. */
+  PhysicalGraph buildGraph(JobSpec job, Map<String, String> parameters) throws IOException {
     Job instance = jobLoader.loadJob(job);
     if (scheduler instanceof JobScope scope) {
       scope.setJobClass(instance.getClass());
     }
-    return new PhysicalGraph(instance, job.parameters(), job.region().name());
+    return new PhysicalGraph(instance, parameters, job.region().name());
   }
 }

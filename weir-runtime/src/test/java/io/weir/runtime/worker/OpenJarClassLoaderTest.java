@@ -9,11 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,8 +24,8 @@ final class OpenJarClassLoaderTest {
     String text = "record Key(String id) {}";
     Path source = Files.writeString(classes.resolve("Key.java"), text);
     Path jar = directory.resolve("job.jar");
-    runTool("javac", "-proc:none", source.toString());
-    runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
+    TestJars.runTool("javac", "-proc:none", source.toString());
+    TestJars.runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
     try (var loader = new OpenJarClassLoader(jar)) {
       Files.delete(jar);
       assertThat(Codecs.hasValueEquality(loader.loadClass("Key"))).isTrue();
@@ -76,7 +73,7 @@ final class OpenJarClassLoaderTest {
     createLoader(directory, Map.of("Library.java", source)).close();
     Path manifest = Files.writeString(directory.resolve("manifest"), "Class-Path: job.jar\n");
     Path jar = directory.resolve("other.jar");
-    runTool("jar", "cfm", jar.toString(), manifest.toString());
+    TestJars.runTool("jar", "cfm", jar.toString(), manifest.toString());
     try (var loader = new OpenJarClassLoader(jar)) {
       assertThat(loader.loadClass("Library").getClassLoader()).isSameAs(loader);
       assertThat(loader.getResourceAsStream("Library.java")).hasContent(source);
@@ -113,24 +110,6 @@ final class OpenJarClassLoaderTest {
 
   private static OpenJarClassLoader createLoader(Path directory, Map<String, String> textsByName)
       throws IOException {
-    Path classes = directory.resolve("classes");
-    var arguments = new ArrayList<>(List.of("-proc:none", "-d", classes.toString()));
-    for (var entry : textsByName.entrySet()) {
-      Path file = classes.resolve(entry.getKey());
-      Files.createDirectories(file.getParent());
-      Files.writeString(file, entry.getValue());
-      if (entry.getKey().endsWith(".java")) {
-        arguments.add(file.toString());
-      }
-    }
-    runTool("javac", arguments.toArray(String[]::new));
-    Path jar = directory.resolve("job.jar");
-    runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
-    return new OpenJarClassLoader(jar);
-  }
-
-  private static void runTool(String name, String... arguments) {
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
+    return new OpenJarClassLoader(TestJars.buildJar(directory, textsByName));
   }
 }

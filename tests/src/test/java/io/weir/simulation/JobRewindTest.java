@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
+import io.weir.api.EventTime;
 import io.weir.api.Windows;
 import io.weir.api.connector.StartPosition;
 import io.weir.coordinator.job.JobView;
@@ -165,6 +166,33 @@ final class JobRewindTest {
     scenario.readings.expireItems(0);
 
     assertThat(previewEarliestRewind().refusal()).contains("readings:forward");
+  }
+
+  @SeededTest(seedCount = 4)
+  void refusesToPassTheRecordsThatTheSourceHoldsAtATimeJump(long seed) {
+    scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, builder) -> {
+              var time = EventTime.withBoundedDisorder(Item::timestamp, Duration.ZERO);
+              DataStream<Item> readings = builder.readLog("readings", self.readings, time);
+              builder.writeRows(readings, "copies", Item.class);
+              builder.writeRows(builder.joinItems(readings, seed % 2 == 0), "joined", Item.class);
+            });
+    scenario.submitJob(parameters);
+    appendItems(40);
+    scenario.readings.clockOffsetMillis = 3_600_000;
+    items.add(scenario.appendReading(0));
+    if (seed >= 2) {
+      assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    }
+    var overrides = Map.of(RuntimeParameters.ALLOW_DROPPED_STATE, "join");
+    assertThat(scenario.readColumn("copies", "id")).hasSize(40);
+
+    assertThat(previewRewind(40, overrides).refusal()).isNull();
+    assertThat(rewindJob(41, overrides, false).exceptionNow())
+        .hasMessageContaining("readings:forward");
   }
 
   /** The standby of the small region has prepared the plan that the rewind replaces. */

@@ -9,6 +9,7 @@ import io.weir.protocol.job.SourceStart;
 import io.weir.protocol.update.RewindRules;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
+import io.weir.state.HeldOffsets;
 import io.weir.state.SnapshotSections;
 import io.weir.state.StoredPositions;
 import java.io.IOException;
@@ -41,16 +42,21 @@ public record RewindGapCheck(
     }
   }
 
+  /** Returns, by partition, the offset of the first record that the source has not emitted. */
   private Map<Integer, Long> readOffsets(String sourceId) throws IOException {
     var offsets = new HashMap<Integer, Long>();
     if (base != null && base.plan().findVertex(sourceId) >= 0) {
       for (byte[] metadata : readVertex(base, base.plan().findVertex(sourceId)).listMetadata()) {
-        if (SnapshotSections.decodeSections(metadata).get(StoredPositions.SECTION)
-            instanceof byte[] section) {
+        Map<String, byte[]> sections = SnapshotSections.decodeSections(metadata);
+        if (sections.get(StoredPositions.SECTION) instanceof byte[] section) {
           Codecs.forType(StoredPositions.class)
               .fromBytes(section)
               .positions()
               .forEach(position -> offsets.put(position.partition(), position.nextOffset()));
+        }
+        if (HeldOffsets.readFrom(sections) instanceof HeldOffsets held) {
+          held.offsetByPartition()
+              .forEach((partition, offset) -> offsets.merge(partition, offset, Math::min));
         }
       }
     }
@@ -70,6 +76,9 @@ public record RewindGapCheck(
       CheckpointAssembler vertex = readVertex(base, index);
       if (vertex.listMetadata().stream().anyMatch(SnapshotSections::hasChannelState)
           || vertex.listMetadata().stream().anyMatch(SnapshotSections::hasPendingCalls)
+          || vertex.listMetadata().stream()
+              .map(SnapshotSections::decodeSections)
+              .anyMatch(sections -> HeldOffsets.readFrom(sections) == null)
           || (stateless && vertex.hasBufferedInput())) {
         return true;
       }

@@ -1,5 +1,11 @@
 package io.weir.runtime.operator.source;
 
+import io.weir.runtime.record.OrderedOffsets;
+import io.weir.runtime.snapshot.SnapshotWriter;
+import io.weir.state.HeldOffsets;
+import java.util.List;
+import java.util.TreeMap;
+
 /** The restored records that wait for the decision on a time jump, as repairs change them. */
 record HeldRecords(StoredTimeJumps jumps, SpilledHeldRecords spilled) {
   /** Returns true if it has removed the record with that ordered offset. */
@@ -12,6 +18,19 @@ record HeldRecords(StoredTimeJumps jumps, SpilledHeldRecords spilled) {
   /** Returns the ordered offset of the first record, or Long.MAX_VALUE if there is none. */
   long findFirstOffset(int partition) {
     return Math.min(jumps.findFirstOffset(partition), spilled.findFirstOffset(partition));
+  }
+
+  /** Writes the first offsets of these records and of those that {@code partitions} hold now. */
+  void writeOffsets(List<SourcePartition> partitions, SnapshotWriter snapshot) {
+    var offsets = new TreeMap<Integer, Long>();
+    for (SourcePartition partition : partitions) {
+      long offset =
+          Math.min(findFirstOffset(partition.index), partition.jumps.findFirstHeldOffset());
+      if (offset != Long.MAX_VALUE) {
+        offsets.put(partition.index, OrderedOffsets.getLogOffset(offset));
+      }
+    }
+    snapshot.putSection(HeldOffsets.SECTION, HeldOffsets.class, new HeldOffsets(offsets));
   }
 
   /** Removes the records of {@code partition}, and the evidence on its time jumps. */

@@ -52,6 +52,8 @@ final class SourcePositions {
   /** The log identity of a partition that was added after the source's first planning. */
   private String addedIdentity = "";
 
+  private @Nullable HeldRecords heldRecords;
+
   /** Each partition that this object opens is appended to {@code partitions}. */
   SourcePositions(
       OperatorContext context,
@@ -73,6 +75,7 @@ final class SourcePositions {
 
   /** Returns the log time at which the task starts. */
   long restorePartitions(Source<?> source, HeldRecords heldRecords) {
+    this.heldRecords = heldRecords;
     long time = readStartTime();
     addedIdentity = source.createStartIdentity(0);
     var positions = new HashMap<Integer, StoredPositions.Position>();
@@ -201,6 +204,7 @@ final class SourcePositions {
     List<StoredPositions.Position> positions = getPositions();
     snapshot.putSection(
         StoredPositions.SECTION, StoredPositions.class, new StoredPositions(time, positions));
+    Objects.requireNonNull(heldRecords).writeOffsets(partitions, snapshot);
     OffsetAdjustment.writeAdjustments(partitions, snapshot);
     FinishedPartitions.writeDigest(context, partitions, snapshot);
     PartitionNames.writeNames(reader, partitions, snapshot);

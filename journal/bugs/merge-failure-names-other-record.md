@@ -6,3 +6,4 @@
 - **Fix.** An entry of one record keeps its position, also on its way to the window's task. An entry of several records has none. Naming its first or last record was rejected, since either can be valid.
 - **Test.** `FailurePositionTest`.
 - **Cost.** 24 KiB for each cache, two stores for a miss and one comparison for a hit.
+- **Limit.** A merge has two operands, and the status names the added one. If a checkpoint has emptied the combiner just before the faulty reading, that reading starts a new entry, and the next one of the same meter is named. A sequential sum does the same for a window's first record.

@@ -110,6 +110,10 @@ final class SimulatedCluster {
     return lastRecord;
   }
 
+  long getCommittedId() {
+    return commits.getCommittedId();
+  }
+
   /** Returns the last committed records of all regions. */
   List<RegionRecord> listRecords() {
     return commits.getRecords();

@@ -195,18 +195,11 @@ final class Simulation {
         });
   }
 
-  /**
-   * Slows a worker, so that checkpoints find blocked channels, and restores many of them. Half of
-   * the seeds continue with all faults.
-   */
+  /** Runs with {@link BackpressureFaults}, and for half of the seeds then with all faults. */
   long runWithBackpressure() {
     return runScenario(
         () -> {
-          for (int count = 2 + queue.random.nextInt(8); count > 0; count--) {
-            faults.slowWorker();
-            queue.runUntil(100 + queue.random.nextInt(900), () -> false);
-            faults.restartWorker();
-          }
+          new BackpressureFaults(queue, cluster, faults).runFaults();
           if (queue.random.nextBoolean()) {
             runWithAllFaults();
           } else {

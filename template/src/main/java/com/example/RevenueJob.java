@@ -30,8 +30,10 @@ public final class RevenueJob implements Job {
         graph.readFrom(
             "orders",
             FileSource.followFiles(input, FileFormat.ofCsv(Order.class)),
-            EventTime.withBoundedDisorder(
-                order -> order.time().toEpochMilli(), Duration.ofSeconds(5)));
+            // Orders are sparse, so a gap of up to 5 minutes advances the time at once.
+            EventTime.<Order>withBoundedDisorder(
+                    order -> order.time().toEpochMilli(), Duration.ofSeconds(5))
+                .withMaxJump(Duration.ofMinutes(5)));
     orders
         .getRejects()
         .map(Reject.class, reject -> new Reject(reject.reason().name(), reject.detail()))

@@ -84,9 +84,15 @@ final class CorrectInputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "1, 30", "60, 1"})
+  @CsvSource({"1, 1", "1, 9", "1, 30", "60, 1"})
   void closesWindowsAfterAClockHasStopped(int latenessMinutes, int stoppedCount) {
-    Job job = TimeJobs.createCountJob(createEventTime(latenessMinutes * MINUTE));
+    EventTime<Event> eventTime = createEventTime(latenessMinutes * MINUTE);
+    // A majority of stopped clocks equals a minority that is ahead, and so needs a declaration.
+    Job job =
+        TimeJobs.createCountJob(
+            stoppedCount < METER_COUNT
+                ? eventTime
+                : eventTime.withMaxJump(Duration.ofMillis(QUARTER)));
     try (var driver = new JobTestDriver(job, Map.of())) {
       for (int quarter = 0; quarter < 60; quarter++) {
         for (int meter = 0; meter < stoppedCount + METER_COUNT; meter++) {
@@ -154,9 +160,10 @@ final class CorrectInputTest {
         pipeTimes(driver, "events", START + 1000L * index);
       }
       assertThat(driver.readOutput("rejects", String.class)).isEmpty();
-      driver.pipeTombstone("events", 0, START + 4 * MINUTE, new byte[1]);
-      assertThat(driver.readOutput("results", String.class)).isEmpty();
-      driver.pipeTombstone("events", 0, START + 4 * MINUTE, new byte[1]);
+      for (int index = 0; index < 4; index++) {
+        assertThat(driver.readOutput("results", String.class)).isEmpty();
+        driver.pipeTombstone("events", 0, START + 4 * MINUTE + 2_000 * index, new byte[1]);
+      }
       assertThat(driver.readOutput("results", String.class))
           .containsExactly(START / MINUTE + ":60");
     }

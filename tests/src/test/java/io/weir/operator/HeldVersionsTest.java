@@ -178,14 +178,14 @@ final class HeldVersionsTest {
   void rejectsARecordFromTheNearFuture() {
     long nowMillis = System.currentTimeMillis();
     try (var driver = createDriver(EVENT_TIME)) {
-      for (int second = 0; second < 32; second++) {
+      for (int second = 0; second < 35; second++) {
         long time = nowMillis + (second == 30 ? 4 * MINUTE : 1000 * second);
         driver.pipeInputAt("events", 0, time, new Event("key", time, ""));
       }
       for (int second = 40; second < 60; second++) {
         pipeVersion(driver, "other", nowMillis - START + 1000 * second, "");
       }
-      assertThat(driver.readOutput("results", String.class)).hasSize(31);
+      assertThat(driver.readOutput("results", String.class)).hasSize(34);
       assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("30:FUTURE");
     }
   }

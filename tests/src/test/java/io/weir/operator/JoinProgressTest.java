@@ -42,14 +42,16 @@ final class JoinProgressTest {
           writeTimes("results", joinEvents("join", pairs, readEvents(graph, "versions")));
         };
     try (var driver = new JobTestDriver(job, Map.of())) {
-      for (long time : new long[] {1000, CENTURY, 2000}) {
+      for (long time : new long[] {1000, CENTURY, 2000, 3000}) {
         driver.pipeInput("events", new Event("key", time, "off"));
         driver.updateJob(job, Map.of());
         driver.pipeInput("events", new Event("key", time, "on"));
       }
-      driver.pipeInput("versions", new Event("key", 3000, ""), new Event("key", 3000, ""));
+      for (long time = 0; time <= 6000; time += 2000) {
+        driver.pipeInput("versions", new Event("key", time, ""));
+      }
       assertThat(driver.readOutput("results", String.class))
-          .containsExactlyInAnyOrder("1000", "2000");
+          .containsExactlyInAnyOrder("1000", "2000", "3000");
       assertThat(driver.readOutput("rejects", String.class))
           .containsExactly("2:FUTURE", "3:FUTURE");
     }

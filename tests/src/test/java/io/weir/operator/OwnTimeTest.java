@@ -36,8 +36,9 @@ final class OwnTimeTest {
   @Test
   void raisesATimestampToTheLogTimeByAtMostTheMaximumJump() {
     try (var driver = new JobTestDriver(TimeJobs.createCountJob(EventTime.ofLogTime()), Map.of())) {
-      pipeTimes(driver, "events", HOUR, HOUR, 55 * MINUTE, 55 * MINUTE - 1, -1);
-      assertOutput(driver, List.of("60:3"), List.of("3:LATE", "4:MALFORMED"));
+      driver.advanceLogTime("events", HOUR);
+      pipeTimes(driver, "events", HOUR, 55 * MINUTE, 55 * MINUTE - 1, -1);
+      assertOutput(driver, List.of("60:2"), List.of("3:LATE", "4:MALFORMED"));
     }
   }
 
@@ -90,7 +91,8 @@ final class OwnTimeTest {
       try (var driver =
           new JobTestDriver(
               TimeJobs.createJoinJob(false, TimeJobs.SOURCE_WITH_KEYS, time), Map.of())) {
-        pipeTimes(driver, "versions", HOUR, HOUR);
+        pipeTimes(driver, "versions", HOUR);
+        driver.advanceLogTime("versions", HOUR);
         driver.pipeTombstone("versions", 0, 55 * MINUTE - 1, "key".getBytes(UTF_8));
         driver.advanceLogTime("versions", HOUR + 1);
         driver.pipeTombstone("versions", 0, 55 * MINUTE + 1, "key".getBytes(UTF_8));
@@ -106,10 +108,11 @@ final class OwnTimeTest {
     var savepoint = new MemoryStore(() -> {});
     try (var driver = new JobTestDriver(job, Map.of())) {
       pipeTimes(driver, "events", HOUR, HOUR);
+      driver.advanceLogTime("events", HOUR);
       driver.stopWithSavepoint(savepoint);
     }
     try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", 2), savepoint)) {
-      pipeTimes(driver, "events", HOUR, HOUR, HOUR - 1);
+      pipeTimes(driver, "events", HOUR, HOUR, HOUR, HOUR - 1);
       driver.pipeInputAt("events", 1, HOUR - 1, new Event("key", 0, ""));
       driver.pipeInputAt("events", 1, HOUR, new Event("key", 0, ""));
       assertOutput(driver, List.of("60:4"), List.of("0:LATE"));
@@ -145,7 +148,8 @@ final class OwnTimeTest {
                 .map(String.class, Event::name)
                 .writeTo("results", TimeJobs.SINK);
     try (var driver = new JobTestDriver(job, Map.of())) {
-      pipeTimes(driver, "events", HOUR, HOUR, 5);
+      driver.advanceLogTime("events", HOUR);
+      pipeTimes(driver, "events", 5);
       assertThatThrownBy(() -> driver.readOutput("results", String.class))
           .hasMessageContaining("write the source's getRejects() to a sink");
     }

@@ -101,13 +101,21 @@ final class TimeJumpTest {
     Job job = TimeJobs.createCountJob(eventTime);
     try (var driver = new JobTestDriver(job, Map.of())) {
       for (long time :
-          new long[] {9 * HOUR, 5 * HOUR, HOUR, HOUR + 2 * MINUTE, HOUR + 2 * MINUTE}) {
+          new long[] {
+            9 * HOUR,
+            5 * HOUR,
+            HOUR,
+            62 * MINUTE,
+            62 * MINUTE + 2_000,
+            62 * MINUTE + 4_000,
+            62 * MINUTE + 6_000
+          }) {
         pipeTimes(driver, "events", time);
         driver.updateJob(job, Map.of());
       }
       assertThat(readResults(driver)).containsExactly("60:1");
       driver.finishInput();
-      assertThat(readResults(driver)).containsExactly("62:2", "300:1", "540:1");
+      assertThat(readResults(driver)).containsExactly("62:4", "300:1", "540:1");
     }
   }
 
@@ -153,9 +161,9 @@ final class TimeJumpTest {
       pipeTimes(driver, "versions", 10, 30, CENTURY);
       pipeTimes(driver, "events", 20, CENTURY);
       driver.updateJob(job, Map.of());
-      pipeTimes(driver, "versions", 50);
-      pipeTimes(driver, "events", 25, 40, HOUR + 1);
-      assertThat(readResults(driver)).containsExactly("20=10", "25=10", "40=30");
+      pipeTimes(driver, "versions", 50, 51, 52, 53);
+      pipeTimes(driver, "events", 25, 40, 41, 42, HOUR + 1);
+      assertThat(readResults(driver)).containsExactly("20=10", "25=10", "40=30", "41=30", "42=30");
       assertThat(driver.readOutput("rejects", String.class)).containsExactly("2:FUTURE");
       assertThat(driver.readOutput("event-rejects", String.class)).containsExactly("1:FUTURE");
       pipeTimes(driver, "versions", HOUR);

@@ -258,7 +258,9 @@ final class WindowApiTest {
         operators
             .apply(
                 graph.readFrom(
-                    "events", source, EventTime.withBoundedDisorder(Event::time, disorder)))
+                    "events",
+                    source,
+                    EventTime.withBoundedDisorder(Event::time, disorder).withoutJumpConfirmation()))
             .writeTo(
                 "lines", KafkaSink.<String>ofStringKey(kafka, "lines", _ -> null, (_, _) -> {}));
   }

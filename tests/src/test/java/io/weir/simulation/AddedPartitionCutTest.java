@@ -78,13 +78,17 @@ final class AddedPartitionCutTest {
     confirmsJumps = true;
     UpdateScenario scenario = createUnequalLogTimes(0);
     scenario.readings.clockOffsetMillis = Duration.ofDays(1).toMillis();
-    scenario.appendReading(ADDED_PARTITION);
+    // They confirm the time of the skipped record in the copy that has read it.
+    for (int index = 0; index < 3; index++) {
+      scenario.appendReading(ADDED_PARTITION);
+    }
 
     assertThat(scenario.updateJob(UPDATED_PARAMETERS)).isCompleted();
   }
 
   private UpdateScenario createUnequalLogTimes(long seed) {
-    int skippedId = 3;
+    int roundCount = confirmsJumps ? 6 : 1;
+    int skippedId = 2 * roundCount + 1;
     var scenario =
         new UpdateScenario(
             seed,
@@ -105,9 +109,12 @@ final class AddedPartitionCutTest {
             });
     var spec = new JobSpec("", 0, "job", "", Map.of(REGION_PARAMETER, "copy,moved"), List.of(), 2);
     assertThat(scenario.callLeader(leader -> leader.submitJob(spec))).isCompleted();
-    scenario.appendReading(1);
-    scenario.appendReading(0);
-    scenario.advanceClock(5_000);
+    // Enough records to confirm the first time of both partitions.
+    for (int round = 0; round < roundCount; round++) {
+      scenario.appendReading(1);
+      scenario.appendReading(0);
+      scenario.advanceClock(5_000);
+    }
     for (int partition = ADDED_PARTITION; partition <= EMPTY_PARTITION; partition++) {
       scenario.readings.addPartition();
     }

@@ -76,7 +76,7 @@ final class IdlePartitionTest {
   void detectsIdlenessWhileAnotherPartitionHasABacklog() {
     busy = true;
     startJob(2, 1);
-    for (int round = 0; round < 40; round++) {
+    for (int round = 0; round < 70; round++) {
       partitions.get(0).add(queue.getMillis());
       runFor(100);
     }
@@ -175,7 +175,9 @@ final class IdlePartitionTest {
   void confirmsAJumpToThePresentOnlyByItsSuccessors() {
     sequential = true;
     startJob(1, 1);
-    partitions.get(0).addAll(List.of(-48 * HOUR, -47 * HOUR, queue.getMillis()));
+    partitions
+        .get(0)
+        .addAll(List.of(-48 * HOUR, -48 * HOUR, -48 * HOUR, -47 * HOUR, queue.getMillis()));
     runFor(5_000);
     assertThat(closedStarts).hasSize(1);
     for (int index = 0; index < 3; index++) {
@@ -267,7 +269,7 @@ final class IdlePartitionTest {
   }
 
   @Test
-  void reportsTheOnlyRecordOfASourceUntilItsSuccessorClosesAUnionsWindows() throws IOException {
+  void reportsTheOnlyRecordOfASourceUntilItsSuccessorsCloseAUnionsWindows() throws IOException {
     startUnionJob(1, 192 * HOUR);
     assertThat(closedStarts).isEmpty();
     assertThat(
@@ -276,7 +278,7 @@ final class IdlePartitionTest {
                 .flatMap(report -> report.tasks().stream())
                 .flatMap(task -> task.partitions().stream()))
         .anyMatch(partition -> partition.jumpTime() == 192 * HOUR);
-    appendHours(0, 192, 193);
+    appendHours(0, 192, 193, 192, 216);
     assertThat(closedStarts).containsExactly(24 * HOUR);
   }
 

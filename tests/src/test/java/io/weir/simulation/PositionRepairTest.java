@@ -81,7 +81,7 @@ final class PositionRepairTest {
 
   @SeededTest(seedCount = 4)
   void detectsRetentionInAnAddedPartition(long seed) {
-    run = new ScriptedLogRun(seed, directory, time -> time);
+    run = new ScriptedLogRun(seed, directory, time -> time.withoutJumpConfirmation());
     run.log.checksStartOffsets = true;
     checkOutputAfterRestart();
     boolean stopsJob = seed % 2 == 0;

@@ -88,7 +88,8 @@ final class RewindTest {
       runFor(1000);
     }
     waitUntil(cluster.callLeader(leader -> leader.stopJob("job"))::isDone);
-    int offset = queue.random.nextInt(ITEM_COUNT / 2);
+    // The remaining items span enough time to confirm the first.
+    int offset = queue.random.nextInt(ITEM_COUNT / 4);
     setPosition(offset).join();
 
     expectCounts("second", offset, Long.MIN_VALUE);

@@ -38,12 +38,12 @@ final class SharedSourceJumpTest {
   @TempDir private Path directory;
 
   @Test
-  void closesAWindowWithTwoHeartbeats() {
+  void closesAWindowWithHeartbeats() {
     assertClosesWindow(startJob(Map.of(), 20));
   }
 
   @Test
-  void closesAWindowWithTwoHeartbeatsOfASharedSource() {
+  void closesAWindowWithHeartbeatsOfASharedSource() {
     assertClosesWindow(startJob(REGIONS, 20));
   }
 
@@ -114,6 +114,8 @@ final class SharedSourceJumpTest {
     assertThat(scenario.callLeader(leader -> leader.repairJob("job", repair))).isCompleted();
     assertThat(scenario.updateJob(REGIONS)).isCompleted();
     scenario.pausedRegionName = REGION_NAME;
+    appendHeartbeats(scenario);
+    scenario.advanceClock(6_000);
     for (int index = 0; index < 70; index++) {
       appendHeartbeats(scenario);
       scenario.advanceClock(2_000);
@@ -205,14 +207,17 @@ final class SharedSourceJumpTest {
             });
     scenario.readings.hasTimestamps = true;
     scenario.submitJob(REGIONS);
-    scenario.appendReading(0);
-    scenario.readings.clockOffsetMillis = 60_000;
-    scenario.appendReading(0);
+    for (int index = 0; index < 3; index++) {
+      appendReading(scenario, 0);
+    }
+    appendReading(scenario, 60_000);
     scenario.advanceClock(40_000);
-    assertThat(scenario.acknowledgedOffset).isEqualTo(1);
-    scenario.appendReading(0);
-    scenario.advanceClock(30_000);
     assertThat(scenario.acknowledgedOffset).isEqualTo(3);
+    for (int index = 0; index < 3; index++) {
+      appendReading(scenario, 60_000);
+    }
+    scenario.advanceClock(30_000);
+    assertThat(scenario.acknowledgedOffset).isEqualTo(7);
   }
 
   /** The sink behind the join moves between the regions, so both must hold the same records. */
@@ -315,14 +320,15 @@ final class SharedSourceJumpTest {
   }
 
   private static void appendHeartbeats(UpdateScenario scenario) {
-    for (int index = 0; index < 2; index++) {
+    for (int index = 0; index < 4; index++) {
+      scenario.versions.clockOffsetMillis = index == 0 ? -5_000 : 0;
       scenario.versions.heartbeatIds.add(scenario.versions.appendItem(0).id());
     }
   }
 
   private static void assertRejectedLateItem(UpdateScenario scenario) {
     scenario.advanceClock(10_000);
-    assertThat(scenario.readColumn("copy", "id")).endsWith(19, 23);
+    assertThat(scenario.readColumn("copy", "id")).endsWith(19, 25);
   }
 
   private static void assertClosesWindow(UpdateScenario scenario) {

@@ -321,6 +321,8 @@ final class SimulatedSource<T> implements Source<T> {
           record.offset = entry.offset();
           record.nextOffset = entry.offset() + 1L;
           record.timestamp = entry.logTime();
+          // Confirms the first time, for which most inputs are too short.
+          record.logAppendTime = entry.offset() == 1;
           record.array = new byte[1];
           record.valueLength = 1;
           if (!output.emitRecord(record, (_, _, _) -> decodeEntry(entry))

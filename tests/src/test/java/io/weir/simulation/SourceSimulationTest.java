@@ -15,7 +15,7 @@ final class SourceSimulationTest {
 
   @SeededTest(seedCount = 6)
   void acceptsPunctualRecordsOfAddedPartitions(long seed) {
-    var run = new ScriptedLogRun(seed, directory, time -> time);
+    var run = new ScriptedLogRun(seed, directory, EventTime::withoutJumpConfirmation);
     for (int round = 0; round < 4; round++) {
       run.appendToAll(100);
       run.log.addPartition();
@@ -32,7 +32,9 @@ final class SourceSimulationTest {
 
   @SeededTest(seedCount = 1)
   void requestsNoCountOfFixedPartitions(long seed) {
-    var run = new ScriptedLogRun(seed, directory, EventTime::withFixedPartitions);
+    var run =
+        new ScriptedLogRun(
+            seed, directory, time -> time.withFixedPartitions().withoutJumpConfirmation());
     run.appendToAll(1);
     long lastTime = run.queue.getMillis();
     run.appendToAll(1);
@@ -45,7 +47,7 @@ final class SourceSimulationTest {
   void judgesOnlyAReachablePartitionIdle(long seed) {
     var run =
         new ScriptedLogRun(seed, directory, time -> time.withIdleTimeout(Duration.ofSeconds(2)));
-    run.appendToAll(10);
+    run.appendToAll(510);
     run.waitForOutput();
     run.log.reachable = false;
     long outageMillis = run.appendExpected(0).timestamp();

@@ -156,7 +156,8 @@ public record EventTime<T>(
    * Sets the largest advance of a partition's log time that needs no confirmation, whatever its
    * recent gaps. A larger one takes effect once 4 consecutive records that span 5 seconds, or 1,000
    * records, are that far ahead. So a misdated record makes no other record late. A partition's
-   * first time needs only 2 records.
+   * first time needs the same confirmation by default, and with this method only 2 records that are
+   * between 5 seconds and {@code maxJump} apart.
    */
   public EventTime<T> withMaxJump(Duration maxJump) {
     if (maxJump.toMillis() < 1) {

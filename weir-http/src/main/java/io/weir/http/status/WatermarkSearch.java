@@ -66,7 +66,7 @@ final class WatermarkSearch {
     }
     String reason =
         hasJump
-            ? "its jump to time=%s is undecided until further records confirm it. If none will follow, declare withMaxJump or withoutJumpConfirmation"
+            ? "its jump to time=%s is undecided until further records confirm it. If too few will follow in a row, as in a short log or beside a stopped clock, declare withMaxJump or withoutJumpConfirmation"
                 .formatted(Instant.ofEpochMilli(partition.jumpTime()))
             : lagMillis == null
                 ? "it has had no record"

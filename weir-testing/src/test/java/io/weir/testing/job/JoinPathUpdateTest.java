@@ -106,6 +106,7 @@ final class JoinPathUpdateTest {
       driver.pipeInputAt("versions", 0, 0, "a");
       driver.pipeInputAt("records", 0, 1000, "a");
       driver.pipeInputAt("records", 0, 1000, "b");
+      driver.advanceLogTime("records", 1000);
       driver.updateJob(original, Map.of());
       assertThatIllegalArgumentException()
           .isThrownBy(

@@ -49,7 +49,8 @@ final class LatenessUpdateTest {
     var expectedCounts = new TreeMap<Long, Integer>();
     var expectedRejects = new ArrayList<String>();
     try (var driver = new JobTestDriver(createJob(route, latenessMillis), Map.of())) {
-      for (int offset = 0; offset < 300; offset++) {
+      driver.advanceLogTime("input", logTime);
+      for (int offset = 1; offset <= 300; offset++) {
         logTime += random.nextInt(400);
         watermark = Math.max(watermark, logTime - latenessMillis);
         long timestamp = logTime - random.nextInt(6000);

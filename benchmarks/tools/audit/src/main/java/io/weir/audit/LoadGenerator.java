@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -19,8 +18,8 @@ final class LoadGenerator {
   /** Phases with few and with many groups alternate, so that combining starts and stops. */
   private static final long PHASE_MILLIS = 15_000;
 
-  /** The first final heartbeat of a partition is a time jump, which the second confirms. */
-  static final int FINAL_HEARTBEAT_COUNT = 2;
+  /** The first final heartbeat of a partition is a time jump, which the others confirm. */
+  static final int FINAL_HEARTBEAT_COUNT = 4;
 
   private static final int HOT_GROUP_COUNT = 8;
   private static final int RECORDS_PER_READING = 4;
@@ -91,8 +90,8 @@ final class LoadGenerator {
     if (readings != null) {
       readings.finishInput(this, timestamp - startMillis);
     }
-    timestamp += TimeUnit.MINUTES.toMillis(1);
     for (int index = 0; index < FINAL_HEARTBEAT_COUNT; index++) {
+      timestamp += index == 0 ? 54_000 : 2_000;
       sendHeartbeats(AuditJob.INPUT_TOPIC, AuditJob.PARTITION_COUNT);
       sendHeartbeats(AuditJob.VERSION_TOPIC, AuditJob.VERSION_PARTITION_COUNT);
     }

@@ -1,6 +1,8 @@
 package io.weir.runtime.operator.source;
 
 import static io.weir.runtime.operator.source.TimeJumpFilter.MAX_RUN_LENGTH;
+import static io.weir.runtime.operator.source.TimeJumpFilter.MIN_CONFIRMATION_COUNT;
+import static io.weir.runtime.operator.source.TimeJumpFilter.MIN_CONFIRMATION_SPAN_MILLIS;
 import static io.weir.runtime.operator.source.TimeJumpFilter.NO_TIME;
 
 import io.weir.runtime.operator.source.TimeJumpFilter.Entry;
@@ -8,13 +10,15 @@ import io.weir.runtime.record.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 
 /**
  * The entries of a {@link TimeJumpFilter} from an undecided jump on. Counts them, and bounds the
- * heap that their held records use.
+ * heap that their held records use. A <em>streak</em> is a sequence of consecutive jumps. The
+ * <em>contested</em> entries are those before the first jump that no record has since contradicted.
  */
 final class JumpRun {
   private static final long MAX_HELD_BYTES = 256 * 1024;
@@ -29,27 +33,42 @@ final class JumpRun {
   private BitSet jumpIndexes = new BitSet();
 
   private int jumpCount;
+
+  // The range of the latest jumps that no contradicting record separates.
   private long minJumpTime = Times.END;
   private long maxJumpTime = Times.UNKNOWN;
+
+  private LongSummaryStatistics streak = new LongSummaryStatistics();
+
+  /** The lowest time of the long streaks that only a stopped clock has interrupted. */
+  private long earlierStreakTime = Times.END;
+
+  private int contestedLength;
+
+  /** The contradicting records since the last jump. */
+  private int contradictionCount;
+
+  private long minContradictingTime = Times.END;
+  private boolean hasFirstTime;
+  private boolean ascending = true;
   private long heldBytes;
 
   /** True if the run has a record that is no jump, and is consistent with its first jump. */
   private boolean supported;
 
-  /** True if the run has a deletion without a time, whose log time only the decision gives. */
-  private boolean holdsDeletion;
+  /**
+   * The index of a first time or a deletion, from which only the decision gives a log time, or -1.
+   */
+  private int awaitingIndex = -1;
 
   /**
-   * The entries without a time since that deletion. {@link TimeJumpFilter#MAX_RUN_LENGTH} excludes
+   * The entries without a time since that index. {@link TimeJumpFilter#MAX_RUN_LENGTH} excludes
    * them.
    */
   private int untimedCount;
 
   /** Those of them that were added since the last {@link #replaceRecordsWithStubs}. */
   private int uncompactedCount;
-
-  /** The records of the run that contradict it, and that its jumps outnumber. */
-  private int delayedCount;
 
   JumpRun(JumpSettings settings) {
     this.settings = settings;
@@ -79,16 +98,65 @@ final class JumpRun {
     return maxJumpTime;
   }
 
-  int getDelayedCount() {
-    return delayedCount;
+  long getMinContradictingTime() {
+    return minContradictingTime;
+  }
+
+  int getContestedLength() {
+    return contradictionCount > 0 ? entries.size() : contestedLength;
+  }
+
+  boolean isContested() {
+    return getContestedLength() > 0;
+  }
+
+  /** Returns the time that enough consecutive jumps support, or {@link Times#END}. */
+  long findStreakTime() {
+    return Math.min(
+        earlierStreakTime, streak.getCount() >= MIN_CONFIRMATION_COUNT ? minJumpTime : Times.END);
+  }
+
+  boolean isConfirmed() {
+    long spanMillis = streak.getMax() - Math.min(earlierStreakTime, streak.getMin());
+    // A declared maximum jump also lets one step confirm the first time.
+    boolean trusted =
+        hasFirstTime && !settings.isAdaptive() && spanMillis <= settings.getMaxJumpMillis();
+    return (streak.getCount() >= (trusted ? 2 : MIN_CONFIRMATION_COUNT)
+            && spanMillis >= MIN_CONFIRMATION_SPAN_MILLIS)
+        || (isFull() && earlierStreakTime != Times.END);
+  }
+
+  /**
+   * Returns true if a partition's first records agree on their time, and only lack the span. They
+   * keep their own times then. A misdated version delays nothing, so 2 suffice.
+   */
+  boolean mustReleaseFirstRecords() {
+    return hasFirstTime
+        && holdsRecords()
+        && ascending
+        && !settings.rules().keepsLogTimeOrder()
+        && jumpCount >= (settings.rules().feedsVersions() ? 2 : MIN_CONFIRMATION_COUNT)
+        && maxJumpTime - minJumpTime < MIN_CONFIRMATION_SPAN_MILLIS;
+  }
+
+  /**
+   * Returns true if most contested entries are jumps, and a contradiction is at most {@code time}.
+   */
+  boolean outnumbersRecordsThrough(long time) {
+    int length = getContestedLength();
+    return 2 * jumpIndexes.get(0, length).cardinality() > length && minContradictingTime <= time;
+  }
+
+  boolean isRefuted() {
+    return contradictionCount >= Math.max(MIN_CONFIRMATION_COUNT, jumpCount);
   }
 
   boolean isSupported() {
     return supported;
   }
 
-  boolean holdsDeletion() {
-    return holdsDeletion;
+  boolean awaitsDecision() {
+    return awaitingIndex >= 0;
   }
 
   boolean holdsRecords() {
@@ -100,7 +168,17 @@ final class JumpRun {
   }
 
   /** Adds a jump, whose clamped time is {@code time}. */
-  void addJump(Entry entry, long time) {
+  void addJump(Entry entry, long time, boolean isFirstTime) {
+    if (contradictionCount > 0) {
+      contestedLength = entries.size();
+      contradictionCount = 0;
+      minJumpTime = time;
+      maxJumpTime = time;
+    }
+    awaitingIndex = isFirstTime ? 0 : awaitingIndex;
+    ascending &= time >= Times.subtractMillis(maxJumpTime, settings.disorderMillis());
+    hasFirstTime = isFirstTime;
+    streak.accept(time);
     jumpIndexes.set(entries.size());
     jumpCount++;
     minJumpTime = Math.min(minJumpTime, time);
@@ -113,16 +191,23 @@ final class JumpRun {
     addEntry(entry);
   }
 
-  void addDelayedEntry(Entry entry) {
-    delayedCount++;
+  void addContradictingEntry(Entry entry, long time) {
+    contradictionCount++;
+    minContradictingTime = Math.min(minContradictingTime, time);
     addEntry(entry);
   }
 
+  /** If {@code keepsTime}, a streak that is long enough still counts for the span of the next. */
+  void endStreak(boolean keepsTime) {
+    earlierStreakTime = keepsTime ? findStreakTime() : Times.END;
+    streak = new LongSummaryStatistics();
+  }
+
   void addEntry(Entry entry) {
+    awaitingIndex = awaitingIndex < 0 && isUntimedDeletion(entry) ? entries.size() : awaitingIndex;
     entries.add(entry);
     heldBytes += entry.record() == null ? 0 : entry.record().getSizeBytes();
-    holdsDeletion |= isUntimedDeletion(entry);
-    if (holdsDeletion && entry.time() == NO_TIME) {
+    if (awaitsDecision() && entry.time() == NO_TIME) {
       untimedCount++;
       uncompactedCount++;
     }
@@ -131,6 +216,8 @@ final class JumpRun {
   /** Drops all held records, and the entries whose time matches {@code isRemovedTime}. */
   void discardRecords(LongPredicate isRemovedTime) {
     removeEntries(index -> isRemovedTime.test(entries.get(index).time()));
+    untimedCount = 0;
+    uncompactedCount = 0;
     entries.replaceAll(entry -> new Entry(entry.time(), null));
     heldBytes = 0;
   }
@@ -188,18 +275,16 @@ final class JumpRun {
    */
   private void compactRun() {
     var removedIndexes = new BitSet();
-    boolean followsDeletion = false;
-    for (int index = 1; index < entries.size() - 1; index++) {
+    for (int index = awaitingIndex + 1; awaitsDecision() && index < entries.size() - 1; index++) {
       Entry entry = entries.get(index);
-      followsDeletion |= isUntimedDeletion(entries.get(index - 1));
-      if (followsDeletion
-          && sharesLogTime(entries.get(index - 1), entry)
+      if (sharesLogTime(entries.get(index - 1), entry)
           && sharesLogTime(entry, entries.get(index + 1))) {
         removedIndexes.set(index);
         heldBytes -= Objects.requireNonNull(entry.record()).getSizeBytes();
         untimedCount--;
       }
     }
+    contestedLength -= removedIndexes.get(0, contestedLength).cardinality();
     removeEntries(removedIndexes::get);
     uncompactedCount = 0;
   }

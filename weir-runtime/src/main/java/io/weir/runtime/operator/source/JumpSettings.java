@@ -8,6 +8,7 @@ import io.weir.runtime.plan.SourceRules;
  *
  * @param minJumpMillis a larger advance is a jump if the {@link StepHistory} makes it implausible
  * @param disorderMillis how far a record can be behind a jump without contradicting it
+ * @param maxDelayMillis how far a record can be behind its log time without being late
  * @param minLogTime lower timestamps are clamped to it
  */
 record JumpSettings(
@@ -15,6 +16,7 @@ record JumpSettings(
     long minJumpMillis,
     long latenessMillis,
     long disorderMillis,
+    long maxDelayMillis,
     long minLogTime,
     Output output) {
   /** Shorter pauses are common in any producer. */
@@ -37,6 +39,7 @@ record JumpSettings(
             : maxJumpMillis,
         eventTime.latenessMillis(),
         eventTime.kind() == EventTime.Kind.LOG_TIME ? MIN_JUMP_MILLIS : eventTime.latenessMillis(),
+        eventTime.kind() == EventTime.Kind.LOG_TIME ? maxJumpMillis : eventTime.latenessMillis(),
         // A log reports a missing timestamp as a negative one.
         eventTime.logTimeFromValues() ? -SourcePartition.MAX_LOG_TIME + 1 : 0,
         output);

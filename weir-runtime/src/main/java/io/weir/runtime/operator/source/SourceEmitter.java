@@ -172,10 +172,10 @@ abstract class SourceEmitter {
       } else {
         // It follows the decided records, and its log time must not depend on them.
         emitHeldRecord(
-            partition, new TimeJumpFilter.Entry(time, held), jumps.addEmittedRecord(time, false));
+            partition, new TimeJumpFilter.Entry(time, held), jumps.addEmittedRecord(time));
       }
     } else {
-      emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time, !hasOutput));
+      emitDecoded(partition, record, value, error, time, jumps.addEmittedRecord(time));
     }
     if (spilled.hasDecidedRecords()) {
       // The next record must wait, so this one ends the poll.

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the log time of one partition. A time beyond the jump limit starts a {@link JumpRun},
- * which the following records confirm or refute. The decisions depend only on the sequence of
- * entries and of idle times.
+ * which consecutive records confirm or refute. The decisions depend only on the sequence of entries
+ * and of idle times.
  */
 final class TimeJumpFilter {
   /** The time of a record that has none, such as a malformed one. */
@@ -30,24 +30,26 @@ final class TimeJumpFilter {
   /**
    * What the filter knows besides its run and its {@link StepHistory}. A stored form.
    *
+   * @param refutations unused; releases up to 0.4.0 counted refuted runs
    * @param provisionalTime unused; release 0.3.0 stored a jump that the wall clock could confirm
    */
   record Evidence(Cadence cadence, Refutations refutations, long provisionalTime) {
-    static final Evidence NONE = new Evidence(Cadence.NONE, Refutations.NONE, NO_TIME);
+    static final Evidence NONE = new Evidence(Cadence.NONE, new Refutations(0, 0, 0, 0), NO_TIME);
   }
+
+  /** A stored form. */
+  record Refutations(int runCount, long firstTime, long lastTime, long jumpSurplus) {}
 
   private final SourcePartition partition;
   private final JumpSettings settings;
   private JumpRun run;
   private StepHistory history = StepHistory.EMPTY;
   private Cadence cadence = Cadence.NONE;
-  private Refutations refutations = Refutations.NONE;
 
-  /**
-   * The log time before a confirmation, until its replay reaches the confirmed entry. Otherwise
-   * {@link Times#END}.
-   */
-  private long replayStartTime = Times.END;
+  /** For the status: the last refuted jump that was plausible, and the log time before it. */
+  private long refutedTime = Times.END;
+
+  private long refutedLogTime;
 
   TimeJumpFilter(SourcePartition partition, JumpSettings settings) {
     this.partition = partition;
@@ -59,9 +61,14 @@ final class TimeJumpFilter {
     if (time == NO_TIME) {
       return false;
     }
+    // Behind a held jump, the limit must be the one that a restore of the run applies.
+    long maxStep =
+        settings.rules().holdsJumpRecords() && !run.isEmpty()
+            ? settings.minJumpMillis()
+            : findMaxStep();
     return partition.logTime == Times.UNKNOWN
         ? settings.confirmsJumps()
-        : partition.clampTime(time) > Times.addMillis(partition.logTime, findMaxStep());
+        : partition.clampTime(time) > Times.addMillis(partition.logTime, maxStep);
   }
 
   private long findMaxStep() {
@@ -80,12 +87,11 @@ final class TimeJumpFilter {
   }
 
   Evidence getEvidence() {
-    return new Evidence(cadence, refutations, NO_TIME);
+    return new Evidence(cadence, Evidence.NONE.refutations(), NO_TIME);
   }
 
   void restoreEvidence(Evidence stored) {
     cadence = stored.cadence();
-    refutations = stored.refutations();
   }
 
   List<Entry> getRun() {
@@ -108,7 +114,7 @@ final class TimeJumpFilter {
 
   /** Returns true if the next record waits behind a deletion, and is late after any decision. */
   boolean isLateBehindDeletion(long time) {
-    return run.holdsDeletion() && isFarBehind(time, partition.logTime);
+    return run.awaitsDecision() && isFarBehind(time, partition.logTime);
   }
 
   List<HeldRecord> listHeapRecords() {
@@ -124,7 +130,7 @@ final class TimeJumpFilter {
   }
 
   /** Adds a record that is emitted at once, and returns its log time. */
-  long addEmittedRecord(long time, boolean heartbeat) {
+  long addEmittedRecord(long time) {
     boolean jump = isJump(time);
     long clamped = partition.clampTime(time);
     // A jump that this record contradicts may still be refuted, and so cannot make it late.
@@ -133,14 +139,11 @@ final class TimeJumpFilter {
             ? Math.max(clamped, run.getMaxJumpTime())
             : clamped;
     addEntry(new Entry(time, null));
-    if (heartbeat) {
-      confirmShortJumps(time);
-    }
     if (jump) {
       return Math.max(partition.logTime, confirmedLogTime);
     }
-    return time == NO_TIME && !run.isEmpty() && isPlausible(run.getMaxJumpTime())
-        ? run.getMaxJumpTime()
+    return time == NO_TIME && !run.isEmpty() && isPlausible(run.getMinJumpTime())
+        ? run.getMinJumpTime()
         : partition.logTime;
   }
 
@@ -181,39 +184,21 @@ final class TimeJumpFilter {
 
   private void addEntry(Entry entry, boolean staysJump) {
     long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
-    if (refutesFirstTime(time)) {
-      refuteRun(time, time);
-    } else if (run.getDelayedCount() > 0 && time > partition.logTime && contradictsRun(time)) {
-      refuteRun(partition.logTime, time);
-    }
     if (isJump(time) || (staysJump && settings.confirmsJumps())) {
-      run.addJump(entry, time);
+      run.addJump(entry, time, partition.logTime == Times.UNKNOWN);
       decideExtendedRun();
     } else if (run.isEmpty()) {
-      acceptEntry(entry, time);
-    } else if (isFarBehind(time, partition.logTime)) {
-      // Such a time proves nothing: it can come from a stopped clock.
-      if (entry.record() != null) {
-        run.addEntry(entry);
-        decideExtendedRun();
-      }
-    } else if (settings.rules().holdsJumpRecords() && !contradictsRun(time)) {
-      // A refutation would change the log times of the held records, and save no record.
-      run.addSupportingEntry(entry);
+      advanceLogTime(time);
+      emitEntry(entry, partition.logTime);
+    } else if (!isFarBehind(time, partition.logTime)) {
+      interruptRun(entry, time);
+    } else if (entry.record() != null) {
+      // Such a record is late or has no time, whatever the decision.
+      run.addEntry(entry);
       decideExtendedRun();
-    } else if (isOutnumbered(time)) {
-      run.addDelayedEntry(entry);
-      decideExtendedRun();
-    } else if (recordRefutation(time)) {
-      confirmRun();
-      addEntry(entry);
-    } else {
-      refuteRun(partition.logTime, time);
-      acceptEntry(entry, time);
     }
     partition.minFilteredTime =
         run.isEmpty()
-                && refutations.isEmpty()
                 && partition.logTime != Times.UNKNOWN
                 && partition.logTime != partition.imposedTime
                 && (history.isComplete() || !settings.confirmsJumps())
@@ -261,9 +246,11 @@ final class TimeJumpFilter {
     confirmRunThrough(Times.END);
   }
 
-  /** Returns the time of the lowest undecided jump, or {@link Times#END}. */
+  /** Returns the time of the lowest jump that the log time waits for, or {@link Times#END}. */
   long getMinJumpTime() {
-    return run.getMinJumpTime();
+    return run.isEmpty() && partition.logTime == refutedLogTime
+        ? refutedTime
+        : run.getMinJumpTime();
   }
 
   /** Returns the time of the highest undecided jump, or {@link Times#UNKNOWN}. */
@@ -277,79 +264,63 @@ final class TimeJumpFilter {
         && partition.logTime != Times.UNKNOWN
         && run.getMinJumpTime() <= time
         && isPlausible(run.getMinJumpTime())) {
-      confirmRun();
+      forceDecision(time);
     }
   }
 
   private void confirmRunThrough(long time) {
-    while (!run.isEmpty() && run.getMinJumpTime() <= time) {
-      confirmRun();
+    while (!run.isEmpty() && (run.isContested() || run.getMinJumpTime() <= time)) {
+      forceDecision(time);
     }
   }
 
-  /**
-   * A heartbeat exists to end a silence, so one at {@code time} confirms the short jumps before.
-   */
-  private void confirmShortJumps(long time) {
-    while (isJump(time) && hasShortJumpWithSuccessor()) {
-      confirmRun();
+  /** Decides the start of the run, since the log has reached {@code time} without more records. */
+  private void forceDecision(long time) {
+    if (!run.isContested()) {
+      confirmRun(run.getMinJumpTime());
+    } else if (run.findStreakTime() <= Math.min(time, Times.END - 1)) {
+      confirmRun(run.findStreakTime());
+    } else {
+      // No streak will come, so a majority of plausible jumps outweighs a stopped clock.
+      long firstTime = run.getEntries().getFirst().time();
+      boolean outweighs = run.outnumbersRecordsThrough(partition.logTime) && isPlausible(firstTime);
+      decideRun(outweighs ? Math.min(firstTime, time) : time, Times.UNKNOWN);
     }
   }
 
-  /** Returns true if the run has two jumps, of which the lower is a first time or a short one. */
-  private boolean hasShortJumpWithSuccessor() {
-    return run.getJumpCount() > 1
-        && (partition.logTime == Times.UNKNOWN
-            || run.getMinJumpTime()
-                <= Times.addMillis(partition.logTime, settings.getMaxJumpMillis()));
-  }
-
-  private void acceptEntry(Entry entry, long time) {
-    if (time != NO_TIME) {
-      refutations = refutations.addStaleRecord();
-      replayStartTime = Times.END;
-      advanceLogTime(time);
+  /** Adds a record that is near the log time, and so ends the consecutive jumps. */
+  private void interruptRun(Entry entry, long time) {
+    boolean holds = settings.rules().holdsJumpRecords();
+    boolean advances = time > partition.logTime;
+    run.endStreak(!advances && isPlausible(run.getMaxJumpTime()));
+    if (holds && !contradictsRun(time)) {
+      run.addSupportingEntry(entry);
+    } else {
+      run.addContradictingEntry(entry, time);
     }
-    emitEntry(entry, partition.logTime);
+    // A refutation waits for evidence only if it can reject a record, or discard a streak.
+    if (run.isRefuted() || (advances && !holds)) {
+      refutedTime = isPlausible(run.getMinJumpTime()) ? run.getMinJumpTime() : Times.END;
+      refutedLogTime = partition.logTime;
+      decideRun(Times.UNKNOWN, Times.UNKNOWN);
+    } else {
+      decideExtendedRun();
+    }
   }
 
   private void advanceLogTime(long time) {
     long previousTime = partition.logTime;
-    partition.advanceLogTime(time);
+    if (time != NO_TIME) {
+      partition.advanceLogTime(time);
+    }
     if (partition.logTime != previousTime && settings.confirmsJumps()) {
       history = history.addStep(previousTime, partition.logTime, settings);
       cadence = cadence.addStep(previousTime, partition.logTime, settings);
-      refutations = Refutations.NONE;
     }
-  }
-
-  private boolean refutesFirstTime(long time) {
-    return partition.logTime == Times.UNKNOWN && time != NO_TIME && contradictsRun(time);
   }
 
   private boolean contradictsRun(long time) {
     return time < Times.subtractMillis(run.getMaxJumpTime(), settings.disorderMillis());
-  }
-
-  /**
-   * Returns true if a contradicting record is the delayed one. Where log times must not decrease,
-   * accepting it would reject the jumps.
-   */
-  private boolean isOutnumbered(long time) {
-    return settings.rules().keepsLogTimeOrder()
-        && time <= partition.logTime
-        && run.getDelayedCount() + 1 < run.getJumpCount()
-        && run.getMaxJumpTime() <= findMaxOwnTime(partition.logTime);
-  }
-
-  /** Counts the run against a record at {@code time}. Returns true if its clock has stopped. */
-  private boolean recordRefutation(long time) {
-    if (time > partition.logTime) {
-      return false;
-    }
-    refutations = refutations.addRun(run.getMinJumpTime(), run.getJumpCount());
-    return refutations.showsStoppedClock(
-        partition.logTime, Math.max(findMaxLead(), settings.getMaxJumpMillis()));
   }
 
   /** Returns how far the partition's reporting interval can put a record ahead of the log time. */
@@ -372,89 +343,121 @@ final class TimeJumpFilter {
     return time <= Times.subtractMillis(watermark, settings.getMaxJumpMillis());
   }
 
-  /** Confirms or releases the run if its last entry has made that due. */
+  /** Decides or releases the run if its last entry has made that due. */
   private void decideExtendedRun() {
-    boolean full = run.isFull();
-    // A young partition has no history that would question a short jump.
-    boolean young = partition.logTime == Times.UNKNOWN || !history.isComplete();
-    if ((run.getJumpCount() >= MIN_CONFIRMATION_COUNT
-            && (full
-                || run.getMaxJumpTime() - run.getMinJumpTime() >= MIN_CONFIRMATION_SPAN_MILLIS))
-        || (young && hasShortJumpWithSuccessor())
-        || (full && (run.isSupported() || partition.logTime == Times.UNKNOWN))) {
-      confirmRun();
-    } else if (full && !run.holdsDeletion()) {
-      releaseRun();
-    }
-  }
-
-  /** Emits the held records as a refutation does. Their number is no evidence, so the run stays. */
-  private void releaseRun() {
-    emitRun(partition.logTime, Times.END);
-    run.discardRecords(time -> isFarBehind(time, partition.logTime));
-  }
-
-  /** Confirms the run's lowest time. The entries that are far ahead of it form the next run. */
-  private void confirmRun() {
-    replayStartTime = partition.logTime == Times.UNKNOWN ? Times.END : partition.logTime;
-    advanceLogTime(run.getMinJumpTime());
-    replayEntries(takeRun().getEntries(), false);
-    replayStartTime = Times.END;
-  }
-
-  /** Ends the run without advancing the log time to any of its jumps. */
-  private void refuteRun(long logTime, long refutingTime) {
-    emitRun(logTime, refutingTime);
-    JumpRun refuted = takeRun();
-    List<Entry> entries = refuted.getEntries();
-    for (int index = 0; index < entries.size(); index++) {
-      if (!refuted.isJumpIndex(index) && entries.get(index).time() != NO_TIME) {
-        advanceLogTime(entries.get(index).time());
+    long streakTime = run.findStreakTime();
+    if (run.isConfirmed()) {
+      confirmRun(Math.min(streakTime, run.getMinJumpTime()));
+    } else if (run.mustReleaseFirstRecords()) {
+      long logTime = Times.UNKNOWN;
+      for (Entry entry : run.getEntries()) {
+        logTime = Math.max(logTime, partition.clampTime(entry.time()));
+        emitEntry(entry, logTime);
       }
+      run.discardRecords(time -> time == NO_TIME);
+    } else if (run.isFull() && run.isContested()) {
+      decideRun(streakTime == Times.END ? Times.UNKNOWN : streakTime, Times.UNKNOWN);
+    } else if (run.isFull() && (streakTime != Times.END || run.isSupported())) {
+      confirmRun(run.getMinJumpTime());
+    } else if (run.isFull() && !run.awaitsDecision()) {
+      // The number of late records is no evidence, so the run stays.
+      emitRun(run.getEntries().size(), Times.UNKNOWN, Times.END);
+      run.discardRecords(time -> isFarBehind(time, partition.logTime));
     }
   }
 
-  /** Returns the highest time of a jump that a pause or the reporting interval explains. */
-  private long findMaxOwnTime(long logTime) {
-    long maxPauseMillis =
-        run.getJumpCount() < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
-    return Times.addMillis(logTime, Math.max(maxPauseMillis, findMaxLead()));
+  private void confirmRun(long time) {
+    decideRun(time, time);
   }
 
   /**
-   * Emits the held records of an unconfirmed run. A jump keeps its time as its log time if a pause
-   * or the reporting interval explains it, since the refuting record may be the delayed one. Any
-   * other jump gets the partition's lower log time, and so is rejected.
+   * Emits the contested entries, advances the log time to {@code confirmedTime}, and adds the other
+   * entries again.
    *
-   * @param refutingTime the time of the refuting record, or {@link Times#END}. A record without a
-   *     time takes none from the jumps that it contradicts.
+   * @param reachedTime a time that the log has since reached, or {@link Times#UNKNOWN}
+   * @param confirmedTime {@link Times#UNKNOWN} for none
    */
-  private void emitRun(long startTime, long refutingTime) {
-    long maxOwnTime = settings.rules().keepsLogTimeOrder() ? startTime : findMaxOwnTime(startTime);
+  private void decideRun(long reachedTime, long confirmedTime) {
+    List<Entry> entries = run.getEntries();
+    int length = run.getContestedLength();
+    // A deletion that only contradicted jumps precede must not take the confirmed time.
+    long maxValidTime = Times.addMillis(confirmedTime, settings.disorderMillis());
+    while (run.awaitsDecision()
+        && partition.logTime != Times.UNKNOWN
+        && confirmedTime > partition.logTime
+        && length < entries.size()
+        && (entries.get(length).time() <= partition.logTime
+            || partition.clampTime(entries.get(length).time()) > maxValidTime)) {
+      length++;
+    }
+    long nextTime = confirmedTime;
+    for (int index = 0; index < length && settings.rules().keepsLogTimeOrder(); index++) {
+      // Log times must not decrease, so the records that contradict a reached jump are late.
+      if (isReachedJump(index, reachedTime)) {
+        nextTime = entries.get(index).time();
+        length = index;
+      }
+    }
+    long refutingTime =
+        Math.min(
+            run.getMinContradictingTime(),
+            confirmedTime == Times.UNKNOWN ? Times.END : confirmedTime);
+    emitRun(length, reachedTime, refutingTime);
+    advanceLogTime(nextTime);
+    run = new JumpRun(settings);
+    replayEntries(entries.subList(length, entries.size()), false);
+  }
+
+  /**
+   * Returns true if that entry is a jump which the log has reached at {@code reachedTime}. It must
+   * be nearer to that than to the log time, unless it is a first time that makes no record late.
+   */
+  private boolean isReachedJump(int index, long reachedTime) {
+    long time = partition.clampTime(run.getEntries().get(index).time());
+    long leadMillis = time - partition.logTime;
+    return run.isJumpIndex(index)
+        && time <= Times.addMillis(reachedTime, settings.disorderMillis())
+        && ((history.stepCount() <= 1 && leadMillis <= settings.maxDelayMillis())
+            || Times.subtractMillis(reachedTime, leadMillis) < time);
+  }
+
+  /** Returns the highest time of a jump that a pause or the reporting interval explains. */
+  private long findMaxOwnTime() {
+    long maxPauseMillis =
+        run.getJumpCount() < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
+    return Times.addMillis(partition.logTime, Math.max(maxPauseMillis, findMaxLead()));
+  }
+
+  /**
+   * Emits the held records among the first {@code length} entries of an unconfirmed run. A jump
+   * keeps its time as its log time if the log has reached it, or if a pause or the reporting
+   * interval explains it. Any other jump gets the partition's lower log time, and so is rejected.
+   *
+   * @param refutingTime the time of the lowest contradicting record, or {@link Times#END}. A record
+   *     without a time takes none from the jumps that it contradicts.
+   */
+  private void emitRun(int length, long reachedTime, long refutingTime) {
+    long logTime = partition.logTime;
+    long maxOwnTime = settings.rules().keepsLogTimeOrder() ? logTime : findMaxOwnTime();
     long maxValidTime =
         Math.min(maxOwnTime, Times.addMillis(refutingTime, settings.disorderMillis()));
-    long validTime = Math.min(startTime, replayStartTime);
-    long logTime = startTime;
-    for (int index = 0; index < run.getEntries().size(); index++) {
+    long validTime = logTime;
+    for (int index = 0; index < length; index++) {
       Entry entry = run.getEntries().get(index);
       long time = partition.clampTime(entry.time());
       if (entry.time() == NO_TIME) {
         emitEntry(entry, run.needsLogTimeOrder(entry) ? logTime : validTime);
       } else if (run.isJumpIndex(index)) {
-        validTime = time <= maxValidTime ? Math.max(validTime, time) : validTime;
-        emitEntry(entry, time <= maxOwnTime ? Math.max(logTime, time) : logTime);
+        boolean reached = isReachedJump(index, reachedTime);
+        validTime = reached || time <= maxValidTime ? Math.max(validTime, time) : validTime;
+        emitEntry(entry, reached || time <= maxOwnTime ? Math.max(logTime, time) : logTime);
       } else {
         validTime = Math.max(validTime, time);
-        logTime = Math.max(logTime, time);
+        advanceLogTime(time);
+        logTime = partition.logTime;
         emitEntry(entry, logTime);
       }
     }
-  }
-
-  private JumpRun takeRun() {
-    JumpRun taken = run;
-    run = new JumpRun(settings);
-    return taken;
   }
 
   private void emitEntry(Entry entry, long logTime) {

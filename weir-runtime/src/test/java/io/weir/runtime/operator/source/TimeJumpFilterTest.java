@@ -35,6 +35,7 @@ final class TimeJumpFilterTest {
                   5_000,
                   5_000,
                   5_000,
+                  5_000,
                   0,
                   (_, _, _) -> {}),
               0)
@@ -43,7 +44,7 @@ final class TimeJumpFilterTest {
   @BeforeEach
   void completeHistory() {
     for (int index = 0; index < 20; index++) {
-      filter.addEmittedRecord(START + index, false);
+      filter.addEmittedRecord(START + 1000 * index);
     }
   }
 

@@ -5,5 +5,5 @@
 - **Cause.** The key cache passed an entry on under the position of the record that evicted it. The combiner's flush also failed under whichever record was current.
 - **Fix.** An entry of one record keeps its position, also on its way to the window's task. An entry of several records has none. Naming its first or last record was rejected, since either can be valid.
 - **Test.** `FailurePositionTest`.
-- **Cost.** 24 KiB for each cache, two stores for a miss and one comparison for a hit.
+- **Cost.** 24 KiB for each cache, two stores for a miss and one comparison for a hit. On a shared machine, three alternating runs of the cache alone took 18.5 to 20.7 ns for each record before and 13.2 to 21.1 ns after with 100 keys, and 38.0 to 44.0 and 37.7 to 45.6 ns with 3,000. The noise exceeds any difference.
 - **Limit.** A merge has two operands, and the status names the added one. If a checkpoint has emptied the combiner just before the faulty reading, that reading starts a new entry, and the next one of the same meter is named. A sequential sum does the same for a window's first record.

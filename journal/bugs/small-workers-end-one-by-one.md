@@ -35,3 +35,4 @@
 - **Wrong guesses.** The full combiner that keeps its entries (3b635904) and the runs of partitions (30c1ff04) are both in 9d1a67ed. Combiners and fetch queues were not among the largest parts of its two heap dumps.
 - **Fixed part.** In those dumps, about 40 open spill files of restoring tasks retained their write buffers: 8.1 and 8.7 of 30 MB, outside any budget. `RunFileWriter` now has buffers only while it writes a run. `SpillFileHeapTest` fails without that.
 - **Open.** Two dumps of the run with 37 paused workers had no large share of spill files, and a worker still ended with the fix. No single kind of buffer dominates there. A failover could wait until the available heaps hold the tasks, but `HeapEstimate` knows only a lower bound for idle tasks and a high one for small regions, and a job that would fit must not wait. No test shows this.
+- **Was it the [order of a restored channel](restored-channel-order.md)?** Not shown. The same backlog on 40 workers of `96m` and 4 shared cores gave exact output, no `OutOfMemoryError` and no corrupt frame in 3 runs of c5f77139 and in 2 runs with that fix. One run of each had three killed workers. The main region restarts on busy cores even without a kill, so the failed run could have restored such a channel.

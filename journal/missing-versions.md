@@ -40,3 +40,12 @@ The results of windows over a compacted topic are not checked.
 ## Cost
 
 Without a gap, each lookup has one more comparison, and each fetched batch of versions one more check of its header.
+
+`benchmarks/grid efficiency --readings 10000000 --cluster '--workers 1 --threads 2'` ran alternately on 4 cores of a shared machine. Only its cold drain was measured, and commit 68a666c1 also has other changes.
+
+| build | thousand readings per CPU-second |
+| --- | --- |
+| 0.4.0 | 254, 249, 290 |
+| 68a666c1 | 269, 258, 309 |
+
+The second read after a gap, the comparison of keys and the scan from a transaction marker have not been timed.

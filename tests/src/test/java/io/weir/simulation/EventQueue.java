@@ -23,6 +23,7 @@ final class EventQueue {
   private final List<String> violations = new ArrayList<>();
   private long nowNanos = 1;
   private long eventCount;
+  private long busyNanos;
 
   /** Scrambles {@code seed}, because consecutive seeds give {@link Random} similar first values. */
   EventQueue(long seed) {
@@ -39,6 +40,16 @@ final class EventQueue {
 
   long getMillis() {
     return TimeUnit.NANOSECONDS.toMillis(nowNanos);
+  }
+
+  /** Lets the current event take longer, as seen by its own task. Other events do not wait. */
+  void addBusyMillis(long millis) {
+    busyNanos += TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  /** Returns the duration of the current event so far. */
+  long getBusyNanos() {
+    return busyNanos;
   }
 
   long getEventCount() {
@@ -64,6 +75,7 @@ final class EventQueue {
       Event event = events.remove();
       nowNanos = event.nanos();
       event.action().run();
+      busyNanos = 0;
       if (!violations.isEmpty()) {
         throw new AssertionError("at millis=" + getMillis() + ": " + violations.getFirst());
       }

@@ -120,7 +120,7 @@ final class SimulatedNode implements Scheduler, Network {
 
   @Override
   public long getNanoTime() {
-    return queue.getNanos();
+    return queue.getNanos() + queue.getBusyNanos();
   }
 
   @Override
@@ -131,6 +131,11 @@ final class SimulatedNode implements Scheduler, Network {
   @Override
   public void executeAction(Runnable action) {
     scheduleAction(drawDelayNanos(300_000, 200, 40_000_000), action);
+  }
+
+  @Override
+  public void continueAction(Runnable action) {
+    scheduleAction(queue.getBusyNanos() + drawDelayNanos(300_000, 200, 40_000_000), action);
   }
 
   @Override

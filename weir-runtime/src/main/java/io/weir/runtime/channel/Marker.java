@@ -27,6 +27,10 @@ public record Marker(
     return alignmentNanos == UNLIMITED_ALIGNMENT;
   }
 
+  public Marker withAlignmentNanos(long nanos) {
+    return new Marker(checkpointId, nanos, minIntervalNanos, budgetBytes);
+  }
+
   byte[] toFrame(ChannelId channel) {
     byte[] frame = Frames.createFrame(channel, Frames.MARKER, Frames.BODY + 4 * Long.BYTES);
     Bytes.putLong(frame, Frames.BODY, checkpointId);

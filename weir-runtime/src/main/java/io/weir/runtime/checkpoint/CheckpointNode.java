@@ -42,6 +42,9 @@ public final class CheckpointNode {
 
     void triggerCheckpoint(Marker marker, BacklogLimits limits);
 
+    /** Replaces the marker of the checkpoint in progress in each task. */
+    void limitAlignment(Marker marker);
+
     /**
      * Notifies the tasks. If {@code publicationListener} is set, each task calls it once it has
      * published.
@@ -152,6 +155,10 @@ public final class CheckpointNode {
         sendMessage(children, message);
         tasks.triggerCheckpoint(trigger.marker(), trigger.limits());
         writer.handleTrigger(trigger);
+      }
+      case TreeMessage.LimitAlignment limit -> {
+        sendMessage(children, message);
+        tasks.limitAlignment(limit.marker());
       }
       case TreeMessage.Durable durable -> countDurable(durable);
       case TreeMessage.Request request -> requestCheckpoint(request.checkpointId());

@@ -49,6 +49,9 @@ public final class CheckpointRoot {
     long checkpointId;
     boolean confirming;
 
+    /** The marker of that checkpoint, with the alignment time that applies without the request. */
+    @Nullable Marker limitedMarker;
+
     AlignedRequest(long requestId) {
       this.requestId = requestId;
     }
@@ -105,15 +108,18 @@ public final class CheckpointRoot {
     previousTriggerNanos = triggerNanos;
     triggerNanos = context.scheduler().getNanoTime();
     long checkpointId = nextCheckpointId++;
-    long alignmentNanos = intervalRule.getAlignmentNanos();
-    if (request != null) {
-      request.checkpointId = checkpointId;
-      alignmentNanos = Marker.UNLIMITED_ALIGNMENT;
-    }
     long intervalNanos = intervalRule.getMinIntervalNanos();
     var marker =
         new Marker(
-            checkpointId, alignmentNanos, intervalNanos, budget.getBudgetBytes(intervalNanos));
+            checkpointId,
+            intervalRule.getAlignmentNanos(),
+            intervalNanos,
+            budget.getBudgetBytes(intervalNanos));
+    if (request != null) {
+      request.checkpointId = checkpointId;
+      request.limitedMarker = marker;
+      marker = marker.withAlignmentNanos(Marker.UNLIMITED_ALIGNMENT);
+    }
     intervalRule.recordStart();
     boolean consolidates =
         logMaintenance != null && logMaintenance.scheduleConsolidation(checkpointId);
@@ -245,7 +251,7 @@ public final class CheckpointRoot {
           if (!halt.equals(request)) {
             return;
           }
-          if (state == State.HALTED
+          if (state != State.FINISHED
               && context.scheduler().getNanoTime() - haltRequestNanos > HALT_TIMEOUT_NANOS) {
             lastRequestId = halt.requestId - 1; // A repetition starts the request again.
             replaceRequest(null);
@@ -255,7 +261,11 @@ public final class CheckpointRoot {
         });
   }
 
+  /** Each end of a request passes here, so no task waits for empty channels without one. */
   private void replaceRequest(@Nullable AlignedRequest next) {
+    if (state == State.IN_PROGRESS && request != null && request.limitedMarker != null) {
+      tree.accept(new TreeMessage.LimitAlignment(request.limitedMarker));
+    }
     request = next;
     alignedResult = null;
     if (state == State.HALTED) {

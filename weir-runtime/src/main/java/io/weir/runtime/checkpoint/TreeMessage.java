@@ -28,6 +28,13 @@ public sealed interface TreeMessage {
   }
 
   /**
+   * Down: the checkpoint in progress no longer requires empty channels.
+   *
+   * @param marker replaces that of its {@link Trigger}
+   */
+  record LimitAlignment(Marker marker) implements TreeMessage {}
+
+  /**
    * Up: each worker of the sender's subtree has written the checkpoint, or has sent its part to the
    * first worker of its write group.
    *

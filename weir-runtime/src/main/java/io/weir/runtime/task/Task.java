@@ -93,6 +93,11 @@ public final class Task {
     }
   }
 
+  /** Continues a checkpoint that has required empty channels with the limited {@code marker}. */
+  public void limitAlignment(Marker marker) {
+    checkpointer.acceptMarker(marker);
+  }
+
   /** Starts the keyed operator of a task that was created without its store. */
   public void finishLoading(KeyedStore loaded) {
     chain.finishLoading(loaded);

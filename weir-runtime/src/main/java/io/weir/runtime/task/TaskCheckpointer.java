@@ -84,9 +84,16 @@ final class TaskCheckpointer {
         (index, state) -> gate.getChannels().get(index).restoreState(state));
   }
 
-  /** Starts the checkpoint, unless an earlier marker has. */
+  /**
+   * Starts the checkpoint, unless an earlier marker has. Until the snapshot, a marker with an
+   * alignment time replaces one that requires empty channels.
+   */
   void acceptMarker(Marker received) {
-    if (received.checkpointId() <= startedCheckpointId) {
+    boolean limitsAlignment =
+        received.checkpointId() == aligningCheckpointId
+            && setup.context().signals().isDraining()
+            && !received.requiresEmptyChannels();
+    if (received.checkpointId() <= startedCheckpointId && !limitsAlignment) {
       return;
     }
     startedCheckpointId = received.checkpointId();

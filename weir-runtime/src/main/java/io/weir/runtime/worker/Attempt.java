@@ -336,6 +336,11 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   @Override
+  public void limitAlignment(Marker marker) {
+    slots.values().forEach(slot -> slot.actor.executeAction(task -> task.limitAlignment(marker)));
+  }
+
+  @Override
   public void directSource(SourceDirective directive) {
     int vertexIndex = deployment.plan().findVertex(directive.sourceId());
     slots.forEach(

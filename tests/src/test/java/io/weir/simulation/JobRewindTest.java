@@ -313,6 +313,40 @@ final class JobRewindTest {
         .isCompleted();
   }
 
+  @SeededTest(seedCount = 2)
+  void refusesAJoinThatTakesVersionsFromAStartBeforeItsFirstCheckpoint(long seed) {
+    scenario =
+        new UpdateScenario(
+            seed,
+            directory,
+            (self, builder) -> {
+              builder.writeRows(builder.getReadings(), "copies", Item.class);
+              if (builder.isEnabled("joins")) {
+                builder.writeRows(
+                    builder
+                        .readLog("lookups", self.versions)
+                        .keyBy(Integer.class, Item::id)
+                        .<Item, Item>joinTemporal(
+                            "join",
+                            builder.getReadings().keyBy(Integer.class, Item::id),
+                            Item.class,
+                            (item, _, output) -> output.emit(item)),
+                    "joined",
+                    Item.class);
+              }
+            });
+    parameters.clear();
+    scenario.submitJob(parameters);
+    appendItems(8);
+    scenario.cluster.expectedErrors.add("injected failure at the start");
+    scenario.failingRegionName = "main";
+    assertThat(rewindJob(5, Map.of(), false)).isCompleted();
+    scenario.advanceClock(3000);
+
+    assertThat(updateJob(Map.of("joins", "true")).exceptionNow())
+        .hasMessageContaining("--allow-partial-results=join:versions");
+  }
+
   /** The job fails in a backlog, so its last checkpoint can have records in its channels. */
   @SeededTest(seedCount = 6)
   void losesNoRecordInFlightAtARewindToTheCommittedOffset(long seed) {

@@ -78,6 +78,7 @@ public final class RegionPlans {
     JobPlan result = SourceStart.adoptStarts(plan, new TreeMap<>(deployedPlans).values(), true);
     var refusals = new UpdateRefusals(parameters);
     RewindRules.checkAddedWindows(plan, result, deployedPlans.values(), refusals);
+    RewindRules.checkAddedVersions(plan, result, refusals);
     if (refusals.findMessage() instanceof String message) {
       throw new RefusalException(message);
     }

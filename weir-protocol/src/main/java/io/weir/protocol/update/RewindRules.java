@@ -66,9 +66,7 @@ public final class RewindRules {
           && window.kind() == OperatorDescription.Kind.WINDOW
           && deployedPlans.stream().allMatch(plan -> plan.findOperator(window.id()) == null)) {
         for (JobPlan.Vertex source : adopted.vertices()) {
-          if (SourceStart.readFrom(adopted, source.id()) instanceof SourceStart start
-              && start.skipsRecords()
-              && !start.equals(SourceStart.readFrom(planned, source.id()))
+          if (keepsLaterStart(planned, adopted, source.id())
               && window.ports().stream()
                   .anyMatch(port -> port.upstreamIds().contains(source.id()))) {
             refusals.addFailure(
@@ -76,6 +74,28 @@ public final class RewindRules {
                 window.id(),
                 "the first results of the new operator %s would lack the records before the start of source %s"
                     .formatted(window.id(), source.id()));
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Like {@link #checkAddedWindows}, for the temporal joins. The planner has started their versions
+   * at the earliest offsets, and the start that is kept may be later.
+   */
+  public static void checkAddedVersions(JobPlan planned, JobPlan adopted, UpdateRefusals refusals) {
+    for (OperatorDescription operator : adopted.operators()) {
+      if (operator instanceof OperatorDescription.Keyed join
+          && join.kind() == OperatorDescription.Kind.TEMPORAL_JOIN) {
+        for (JobPlan.Vertex source : adopted.vertices()) {
+          if (keepsLaterStart(planned, adopted, source.id())
+              && join.ports().get(1).upstreamIds().contains(source.id())) {
+            refusals.addFailure(
+                UpdateCheck.MISSING_VERSIONS,
+                join.id(),
+                "join %s would lack the versions before the start of source %s: read them with a source that has a new id"
+                    .formatted(join.id(), source.id()));
           }
         }
       }
@@ -102,6 +122,12 @@ public final class RewindRules {
               .formatted(operatorIds));
     }
     return sentences;
+  }
+
+  private static boolean keepsLaterStart(JobPlan planned, JobPlan adopted, String sourceId) {
+    return SourceStart.readFrom(adopted, sourceId) instanceof SourceStart start
+        && start.skipsRecords()
+        && !start.equals(SourceStart.readFrom(planned, sourceId));
   }
 
   private static List<String> listStatefulIds(Collection<JobPlan> plans) {

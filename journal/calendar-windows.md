@@ -18,7 +18,7 @@ The bounds depend on data in each worker's JDK. A sender with other rules than t
 | store the rules in the plan, compare each window that gets a record with the worker's rules, and store a hash of the open windows' bounds | Chosen. A rolling JDK upgrade changes nothing until the first day that differs, and the job stops before that day has a record, so an update continues it exactly. |
 
 The sender stores the hash too, since combined accumulators in channels name only their pane's start. It omits closed windows only in a checkpoint with empty channels.
-The hash covers every window from the first open one to the last, so one record that is dated years ahead makes any change until then count.
+Each sequence of adjacent windows with records has its own hash, so [a record that is dated years ahead](bugs/zone-update-with-misdated-record.md) adds only its own window.
 
 ## Early results
 

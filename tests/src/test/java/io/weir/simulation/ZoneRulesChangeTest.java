@@ -20,6 +20,7 @@ import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +127,34 @@ final class ZoneRulesChangeTest {
 
     INSTALLED_RULES.set(FORMER_RULES);
     checkCounts(5);
+  }
+
+  /** Only day 0 and a day far ahead have a record, and the rules change one day. */
+  @SeededTest(seedCount = 4)
+  void checksOnlyTheDaysThatHaveARecord(long seed) {
+    int farDay = 20 + 1000 * (int) seed;
+    createScenario(seed, item -> item.id() == 0 ? computeTime(0) : farDay * DAY_MILLIS + 1);
+    scenario.submitJob(Map.of());
+    appendItemsUntil(2);
+    scenario.advanceClock(2000);
+    int changedDay = 2 + new Random(seed).nextInt(farDay - 4);
+    ZoneOffset summer = ZoneOffset.ofHours(1);
+    List<ZoneOffsetTransition> transitions =
+        List.of(
+            ZoneOffsetTransition.of(
+                LocalDate.ofEpochDay(changedDay).atTime(3, 0), ZoneOffset.UTC, summer),
+            ZoneOffsetTransition.of(
+                LocalDate.ofEpochDay(changedDay + 1).atTime(3, 0), summer, ZoneOffset.UTC));
+    INSTALLED_RULES.set(
+        ZoneRules.of(ZoneOffset.UTC, ZoneOffset.UTC, List.of(), transitions, List.of()));
+
+    assertThat(scenario.updateJob(Map.of())).isCompleted();
+    appendItemsUntil(3);
+    waitForDays(1);
+
+    installRulesWithShortDay(farDay);
+    var _ = scenario.updateJob(Map.of());
+    waitForFailure("give other bounds");
   }
 
   /** While records keep arriving, only the senders' combiners have the day's accumulator. */

@@ -2,14 +2,19 @@ package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
 import io.weir.api.Windows;
+import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.runtime.plan.CalendarBounds;
 import io.weir.runtime.plan.WindowBounds;
-import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +28,30 @@ public final class ZoneRulesCheck {
   private static final long MAX_START = Instant.parse("2199-01-01T00:00:00Z").toEpochMilli();
   private static final long MAX_END = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
 
-  /** The stored form: a hash of the window bounds from {@code start} to {@code end}. */
+  private static final String RANGES_SUFFIX = "-ranges";
+
+  /**
+   * A hash of the window bounds from {@code start} to {@code end}. Release 0.4.0 stores one for all
+   * open windows and those between them.
+   */
   record State(long start, long end, long boundsHash) {}
+
+  /** The stored form, with one hash for each sequence of adjacent windows. */
+  record Ranges(List<State> ranges) {}
 
   private final String operatorId;
   private final Windows.Calendar calendar;
   private final WindowBounds plannedBounds;
   private final CalendarBounds localBounds;
 
-  // The range of the windows that have had a record.
-  private long minStart = Times.END;
-  private long maxEnd = Times.UNKNOWN;
+  /** The disjoint ranges of the windows that have had a record. */
+  private final NavigableMap<Long, Long> endsByStart = new TreeMap<>();
 
-  private @Nullable State lastState;
+  /** The ranges of the last snapshot, which are valid while its time has {@link #lastPaneStart}. */
+  private List<State> lastRanges = List.of();
+
+  private long lastPaneStart;
+  private @Nullable State lastTotalRange;
 
   private ZoneRulesCheck(Windows.Calendar calendar, JobPlan.Vertex vertex) {
     this.operatorId = vertex.id();
@@ -55,7 +71,11 @@ public final class ZoneRulesCheck {
       return null;
     }
     var check = new ZoneRulesCheck(calendar, vertex);
-    restored.readSections(section, State.class).forEach(stored -> check.addState(stored.value()));
+    var sections = restored.readSections(section + RANGES_SUFFIX, Ranges.class);
+    sections.forEach(stored -> stored.value().ranges().forEach(check::addState));
+    if (sections.isEmpty()) {
+      restored.readSections(section, State.class).forEach(stored -> check.addState(stored.value()));
+    }
     return check;
   }
 
@@ -78,14 +98,35 @@ public final class ZoneRulesCheck {
 
   /** Omits the windows that end at or before {@code time}, except for the end of the last one. */
   public void writeSnapshot(SnapshotWriter snapshot, String section, long time) {
-    if (minStart > maxEnd) {
+    if (endsByStart.isEmpty()) {
       return;
     }
-    long start = Math.clamp(plannedBounds.findPaneStart(time), minStart, maxEnd);
-    if (lastState == null || lastState.start() != start || lastState.end() != maxEnd) {
-      lastState = new State(start, maxEnd, computeBoundsHash(start, maxEnd));
+    long paneStart = plannedBounds.findPaneStart(Math.clamp(time, MIN_TIME, MAX_END));
+    if (lastRanges.isEmpty() || paneStart != lastPaneStart) {
+      lastRanges = listOpenRanges(paneStart);
+      lastPaneStart = paneStart;
+      lastTotalRange = null;
     }
-    snapshot.putSection(section, State.class, lastState);
+    snapshot.putSection(section + RANGES_SUFFIX, Ranges.class, new Ranges(lastRanges));
+    if (!FormatVersion.isActive(5)) {
+      if (lastTotalRange == null) {
+        lastTotalRange = createState(lastRanges.getFirst().start(), lastRanges.getLast().end());
+      }
+      snapshot.putSection(section, State.class, lastTotalRange);
+    }
+  }
+
+  private List<State> listOpenRanges(long paneStart) {
+    Long firstStart = endsByStart.floorKey(paneStart);
+    var ranges = new ArrayList<State>();
+    endsByStart
+        .tailMap(firstStart == null ? paneStart : firstStart)
+        .forEach((start, end) -> ranges.add(createState(Math.clamp(paneStart, start, end), end)));
+    return ranges;
+  }
+
+  private State createState(long start, long end) {
+    return new State(start, end, computeBoundsHash(start, end));
   }
 
   private void addState(State state) {
@@ -102,9 +143,22 @@ public final class ZoneRulesCheck {
     addRange(state.start(), state.end());
   }
 
+  /** Merges the range with those that it overlaps or touches. */
   private void addRange(long start, long end) {
-    minStart = Math.min(minStart, start);
-    maxEnd = Math.max(maxEnd, end);
+    long first = Math.clamp(start, MIN_TIME, MAX_START);
+    long last = Math.clamp(end, first, MAX_END);
+    Map.Entry<Long, Long> other = endsByStart.floorEntry(last);
+    if (other != null && other.getKey() <= first && other.getValue() >= last) {
+      return;
+    }
+    while (other != null && other.getValue() >= first) {
+      first = Math.min(first, other.getKey());
+      last = Math.max(last, other.getValue());
+      endsByStart.remove(other.getKey());
+      other = endsByStart.floorEntry(last);
+    }
+    endsByStart.put(first, last);
+    lastRanges = List.of();
   }
 
   private long computeBoundsHash(long start, long end) {

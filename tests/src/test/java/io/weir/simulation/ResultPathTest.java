@@ -226,6 +226,63 @@ final class ResultPathTest {
         seed, directory, items -> keepLatest(shuffleResults(reduceByIndex(expandItems(items)))));
   }
 
+  @SeededTest(seedCount = 4)
+  void keepsTheOrderOfATimerThroughAReduceWithAnotherKey(long seed, @TempDir Path directory) {
+    checkLastResult(
+        seed,
+        directory,
+        items -> checkSequence(reduceByIndex(expandItems(emitFromTimers(items, 1)))));
+  }
+
+  @SeededTest(seedCount = 4)
+  void keepsTheOrderOfAWindowThroughAReduceWithAnotherKey(long seed, @TempDir Path directory) {
+    checkLastResult(
+        seed, directory, items -> checkSequence(reduceByIndex(expandItems(closeWindows(items)))));
+  }
+
+  @SeededTest(seedCount = 4)
+  void listsTheShuffledResultsOfARecordInOrder(long seed, @TempDir Path directory) {
+    checkLastResult(seed, directory, items -> checkLists(shuffleResults(expandItems(items))));
+  }
+
+  @SeededTest(seedCount = 4)
+  void listsTheShuffledResultsOfAWindowInOrder(long seed, @TempDir Path directory) {
+    checkLastResult(
+        seed, directory, items -> checkLists(shuffleResults(expandItems(closeWindows(items)))));
+  }
+
+  @SeededTest(seedCount = 4)
+  void listsTheShuffledResultsOfATimerInOrder(long seed, @TempDir Path directory) {
+    checkLastResult(
+        seed, directory, items -> checkLists(shuffleResults(emitFromTimers(items, RESULT_COUNT))));
+  }
+
+  /** The first index out of sequence makes all later results -2. */
+  private static DataStream<Integer> checkSequence(DataStream<Integer> results) {
+    return results.keyBy(Integer.class, _ -> 0).reduce("check", ResultPathTest::continueSequence);
+  }
+
+  /** Emits the last index of each window, or -2 if its list is out of sequence. */
+  private static DataStream<Integer> checkLists(DataStream<Integer> results) {
+    return results
+        // The bytes of these strings have another order than the indexes.
+        .map(String.class, index -> Integer.toString(RESULT_COUNT - index))
+        .keyBy(Integer.class, _ -> 0)
+        .window(Windows.tumbling(Duration.ofSeconds(1)))
+        .<Integer>process(
+            "list",
+            Integer.class,
+            (_, texts, context) ->
+                context.emit(
+                    texts.stream()
+                        .map(text -> RESULT_COUNT - Integer.parseInt(text))
+                        .reduce(RESULT_COUNT - 1, ResultPathTest::continueSequence)));
+  }
+
+  private static int continueSequence(int previous, int next) {
+    return next == (previous + 1) % RESULT_COUNT ? next : -2;
+  }
+
   /** Shuffles {@code results} before a version function, without and with the named change. */
   private static void checkReduceAfter(
       long seed,

@@ -41,7 +41,10 @@ public final class WindowedStream<K, T> {
     return aggregate(Aggregation.reduce(stream.stream.type, function));
   }
 
-  /** Calls {@code function} with all records of a key and closed window, in timestamp order. */
+  /**
+   * Calls {@code function} with all records of a key and closed window, in the order of their
+   * timestamps, partitions and offsets.
+   */
   public <R> DataStream<R> process(
       String id, Class<R> resultType, WindowFunction<K, List<T>, R> function, StateSpec... states) {
     CoGroupFunction<K, T, Object, R> coGroup =
@@ -51,8 +54,8 @@ public final class WindowedStream<K, T> {
   }
 
   /**
-   * Calls {@code function} with both streams' records of a key and closed window, in timestamp
-   * order. It also serves as an outer join.
+   * Calls {@code function} with both streams' records of a key and closed window, ordered as in
+   * {@link #process}. It also serves as an outer join.
    */
   public <U, R> DataStream<R> coGroup(
       String id,

@@ -153,7 +153,7 @@ public final class OrderCheck {
         && !PhysicalGraph.isStatefulProcess(node);
   }
 
-  private static boolean canMultiplyRecords(Node node) {
+  static boolean canMultiplyRecords(Node node) {
     return !(node.operation() instanceof Operation.Convert)
         && !(node.operation() instanceof Operation.Filter)
         && !(node.operation() instanceof Operation.MapAsync);

@@ -89,22 +89,33 @@ public final class VersionOrder {
 
   /**
    * Returns true if the results of one record of {@code node} can reach a join's versions or a
-   * sorted function on different channels.
+   * sorted function on different channels, or a window that must order them.
    */
   public static boolean needsResultPaths(PhysicalGraph graph, Node node) {
     Set<String> sortedNames = findSortedOperators(graph);
     return graph.getEdges().stream()
-        .filter(
-            edge ->
-                carriesVersions(edge)
-                    || (PhysicalGraph.isStatefulProcess(edge.consumer())
-                        && sortedNames.contains(edge.consumer().name())))
-        .filter(
-            edge ->
-                graph.getInputProperties(edge.consumer(), edge.input().port()).order()
-                    == StreamProperties.Order.MULTIPLE_PATHS)
+        .filter(edge -> mergesPaths(graph, edge, sortedNames) || listsTiedRecords(edge))
         .flatMap(edge -> listOperatorsBefore(edge.consumer(), edge.input().port()).stream())
         .anyMatch(upstream -> upstream.index() == node.index());
+  }
+
+  private static boolean mergesPaths(
+      PhysicalGraph graph, PhysicalGraph.Edge edge, Set<String> sortedNames) {
+    Node consumer = edge.consumer();
+    return (carriesVersions(edge)
+            || (PhysicalGraph.isStatefulProcess(consumer) && sortedNames.contains(consumer.name())))
+        && graph.getInputProperties(consumer, edge.input().port()).order()
+            == StreamProperties.Order.MULTIPLE_PATHS;
+  }
+
+  /** Returns true if a window stores the records of {@code edge}, and their offsets can tie. */
+  private static boolean listsTiedRecords(PhysicalGraph.Edge edge) {
+    Operation operation = edge.consumer().operation();
+    return (operation instanceof Operation.GroupWindows
+            || operation instanceof Operation.JoinWindows)
+        && listOperatorsBefore(edge.consumer(), edge.input().port()).stream()
+            .filter(upstream -> !(upstream.operation() instanceof Operation.Read))
+            .anyMatch(OrderCheck::canMultiplyRecords);
   }
 
   /**

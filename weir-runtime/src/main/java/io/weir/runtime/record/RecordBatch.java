@@ -22,7 +22,7 @@ public final class RecordBatch {
   public final int[] valueEnds;
 
   /** The start of each record, and the end of the last one. */
-  final int[] starts;
+  public final int[] starts;
 
   /** Keeps the compiler from removing loads that only warm the cache. */
   @SuppressWarnings("UnusedVariable")

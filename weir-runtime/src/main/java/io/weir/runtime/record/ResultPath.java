@@ -7,7 +7,8 @@ import java.util.Arrays;
 
 /**
  * Orders the results of one input record. For each task on a result's way, it has the operator's
- * index and a sequence number. Paths compare lexicographically, which is the order of emission.
+ * index and a sequence number. Paths compare lexicographically, which is the order of emission. A
+ * result without an input record starts with a {@linkplain #createRoot root}.
  *
  * <pre>
  * int elementCount, long[] elements, int elementCount
@@ -19,10 +20,22 @@ public final class ResultPath implements Comparable<ResultPath> {
   /** The operator index of every window and interval join. */
   public static final int AGGREGATION_INDEX = 0;
 
+  /** Above every sequence number, which a stored path without a root has at that index. */
+  private static final long MIN_ROOT_RANK = Long.MAX_VALUE - Integer.MAX_VALUE;
+
   private final long[] elements;
 
   private ResultPath(long[] elements) {
     this.elements = elements;
+  }
+
+  /**
+   * Returns the common prefix of one key's results that have no input record. A function's timers
+   * run after its records of that log time, so roots ascend with {@code statefulDepth}, which is 0
+   * for a window or an interval join.
+   */
+  public static ResultPath createRoot(int statefulDepth, long keyHash) {
+    return new ResultPath(new long[] {AGGREGATION_INDEX, MIN_ROOT_RANK + statefulDepth, keyHash});
   }
 
   public static ResultPath readFrom(ByteReader input) {
@@ -55,6 +68,11 @@ public final class ResultPath implements Comparable<ResultPath> {
    */
   public boolean startsAtAggregation() {
     return !isEmpty() && elements[0] == AGGREGATION_INDEX;
+  }
+
+  /** Returns true if the path extends a result of {@link #createRoot}. */
+  public boolean hasRoot() {
+    return startsAtAggregation() && elements[1] >= MIN_ROOT_RANK;
   }
 
   public ResultPath createChild(int operatorIndex, long sequenceNumber) {

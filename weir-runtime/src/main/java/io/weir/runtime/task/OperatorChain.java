@@ -53,6 +53,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -300,7 +301,19 @@ final class OperatorChain {
   }
 
   private KeyedSetup createKeyedSetup(Node node, Emitter.Targets targets) {
-    return new KeyedSetup(setup.context(), node, listLateness(node), getStore(), targets);
+    return new KeyedSetup(
+        setup.context(), node, listLateness(node), getStore(), targets, findRootDepth(node));
+  }
+
+  /** The results of a sorted function's timers must follow those that keep their input's path. */
+  private OptionalInt findRootDepth(Node node) {
+    if (!ordering.sortsByLogTime && !VersionOrder.needsResultPaths(setup.graph(), node)) {
+      return OptionalInt.empty();
+    }
+    return OptionalInt.of(
+        node.operation() instanceof Operation.Combining
+            ? 0
+            : setup.graph().getInputProperties(node, 0).statefulDepth() + 1);
   }
 
   private TemporalJoinOperator createJoin(Node node, Emitter.Targets targets) {

@@ -39,6 +39,7 @@ public final class IntervalJoinOperator implements Operator {
   /** One port. A record matches the timestamps from {@code lowerMillis} after its own. */
   private record Side(RecordLists records, long lowerMillis, long upperMillis) {}
 
+  private final KeyedSetup setup;
   private final CurrentRecord current;
   private final TaskSignals signals;
   private final JoinFunction<Object, Object, Object> function;
@@ -58,6 +59,7 @@ public final class IntervalJoinOperator implements Operator {
 
   public IntervalJoinOperator(
       KeyedSetup setup, Operation.IntervalJoin<Object, Object, Object> join) {
+    this.setup = setup;
     current = setup.context().record();
     signals = setup.context().signals();
     function = join.function();
@@ -166,6 +168,7 @@ public final class IntervalJoinOperator implements Operator {
             long otherTime =
                 encodedOther.getRemaining() > 0 ? encodedOther.readLong() : otherTimestamp;
             current.setDerived(Math.max(timestamp, otherTimestamp), Math.max(time, otherTime));
+            setup.startResultPath(key);
             function.joinRecords(port == 0 ? value : other, port == 0 ? other : value, output);
           }
         });

@@ -10,6 +10,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.operator.TimestampFloor;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
@@ -27,12 +28,14 @@ public final class ProcessOperator extends TimerOperator {
   /** The stored form. */
   record State(long outputTime) {}
 
+  private final KeyedSetup setup;
   private final ProcessFunction<Object, Object, Object> function;
   private final Codec<Object> valueCodec;
   private final FunctionContext functionContext;
   private final TimestampFloor floor;
   private final @Nullable VersionPositions versionPositions;
   private final boolean sorted;
+  private final boolean rootsRecordPaths;
   private final Scheduler scheduler;
   private final @Nullable WallClockTimers wallClockTimers;
   private final RecentTimestamps recentTimestamps;
@@ -50,6 +53,7 @@ public final class ProcessOperator extends TimerOperator {
       boolean sorted,
       Supplier<Frontier> unprocessedInput) {
     super(setup);
+    this.setup = setup;
     scheduler = setup.context().scheduler();
     if (PhysicalGraph.hasWallClockTimers(setup.node())) {
       wallClockTimers = new WallClockTimers(setup.context(), setup.store(), unprocessedInput);
@@ -60,6 +64,7 @@ public final class ProcessOperator extends TimerOperator {
     recentTimestamps = new RecentTimestamps(setup.context().restored());
     this.versionPositions = versionPositions;
     this.sorted = sorted;
+    rootsRecordPaths = !sorted && PhysicalGraph.isStatefulProcess(setup.node());
     function = process.function();
     valueCodec = setup.createValueCodec(0);
     functionContext = new FunctionContext(setup, process.states());
@@ -126,6 +131,10 @@ public final class ProcessOperator extends TimerOperator {
     if (wallClockTimers != null && outputTime == Times.UNKNOWN) {
       recentTimestamps.addTimestamp(current.timestamp);
     }
+    if (rootsRecordPaths && current.origin == Origins.NONE) {
+      // The function takes its input in arrival order, which the input's paths can contradict.
+      setup.startResultPath(key);
+    }
     functionContext.setKey(key);
     if (versionPositions != null) {
       versionPositions.startCall(key);
@@ -170,6 +179,7 @@ public final class ProcessOperator extends TimerOperator {
     current.setDerived(
         Math.max(resultTimestamp, floor.minTimestamp()),
         Times.addMillis(resultTimestamp, latenessMillis));
+    setup.startResultPath(key);
     if (sorted) {
       outputTime = Math.max(outputTime, Math.min(current.logTime, inputTime - 1));
     }

@@ -47,8 +47,8 @@ public final class LogTimeSorter implements Operator {
    * @param forwardsBareRecords true if a record without a stamp has no header
    * @param bypassesAggregations true if the results of windows and interval joins keep their order
    *     of arrival. The planner refuses such a sink, but a stored job drains its channels into it.
-   * @param comparesAllPaths true if result paths also order the records without an origin. Those of
-   *     timers do not compare with the others.
+   * @param comparesAllPaths true if stored paths without a root also order the records without an
+   *     origin. Those of timers do not compare with the others.
    */
   public record Options(
       boolean receivesUpdates,
@@ -310,7 +310,9 @@ public final class LogTimeSorter implements Operator {
                 Records.getLogTime(array, position),
                 origin == Origins.NONE ? Long.MAX_VALUE : origin,
                 Records.getInputOffset(array, position),
-                origin != Origins.NONE || (options.comparesAllPaths() && path.startsAtAggregation())
+                origin != Origins.NONE
+                        || path.hasRoot()
+                        || (options.comparesAllPaths() && path.startsAtAggregation())
                     ? path
                     : ResultPath.EMPTY);
     buffer.setPosition(0);

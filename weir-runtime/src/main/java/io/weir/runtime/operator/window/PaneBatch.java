@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.window;
 
+import io.weir.api.io.ByteWriter;
 import io.weir.runtime.record.RecordBatch;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.keyed.EntryBatch;
@@ -99,6 +100,11 @@ final class PaneBatch {
   /** Returns the timestamp of the current entry. */
   long getTimestamp() {
     return records.timestamps[recordIndexes[entries.getIndex()]];
+  }
+
+  /** Appends the {@link InputPosition} of the current entry. */
+  void writePosition(ByteWriter output) {
+    InputPosition.writePosition(array, records.starts[recordIndexes[entries.getIndex()]], output);
   }
 
   /** Moves {@code cursor} past all records. */

@@ -9,7 +9,10 @@ import io.weir.api.function.JoinFunction;
 import io.weir.api.function.KeyedContext;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
+import io.weir.api.io.ByteWriter;
+import io.weir.protocol.format.FormatVersion;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.EntryBatch;
 import java.util.ArrayList;
@@ -73,8 +76,8 @@ abstract sealed class RecordPanes implements Panes {
                 .collect(
                     Collectors.partitioningBy(
                         element -> element.timestamp() == RecordSegments.REFERENCE));
-        references = requireNonNull(groups.get(true)).stream().sorted(ORDER).toList();
-        ownRecords = decodeRecords(port, new ArrayList<>(requireNonNull(groups.get(false))));
+        references = requireNonNull(groups.get(true)).stream().sorted(REFERENCE_ORDER).toList();
+        ownRecords = decodeRecords(port, requireNonNull(groups.get(false)));
         starts = new long[references.size()];
         recordCount = ownRecords.size();
         for (int index = 0; index < starts.length; index++) {
@@ -155,15 +158,23 @@ abstract sealed class RecordPanes implements Panes {
   @SuppressWarnings("ArrayRecordComponent")
   record Element(long timestamp, byte[] value) {}
 
-  /** Independent of the order of arrival. */
-  private static final Comparator<Element> ORDER =
-      (left, right) ->
-          left.timestamp() != right.timestamp()
-              ? Long.compare(left.timestamp(), right.timestamp())
-              : Arrays.compare(left.value(), right.value());
+  private record DecodedElement(Element element, Object value, InputPosition position) {}
+
+  /** Independent of the order of arrival. The bytes decide only between equal positions. */
+  private static final Comparator<DecodedElement> RECORD_ORDER =
+      (left, right) -> {
+        int order = Long.compare(left.element().timestamp(), right.element().timestamp());
+        order = order != 0 ? order : left.position().compareTo(right.position());
+        return order != 0 ? order : Arrays.compare(left.element().value(), right.element().value());
+      };
+
+  private static final Comparator<Element> REFERENCE_ORDER =
+      Comparator.comparing(Element::value, Arrays::compare);
 
   final List<RecordLists> ports;
   final List<List<Element>> loaded = List.of(new ArrayList<>(), new ArrayList<>());
+  private ByteWriter buffer = new ByteWriter();
+  private final ByteReader reader = new ByteReader();
 
   RecordPanes(KeyedSetup setup, Windows.Aligned windows) {
     ports =
@@ -187,9 +198,20 @@ abstract sealed class RecordPanes implements Panes {
     EntryBatch entries = batch.entries;
     long pane = batch.getPane();
     ports.get(port).table.unpacked.prefetchMemory(pane, entries.hashes, entries.getCount());
+    // Format 4 would give the same call index another pair of records.
+    boolean storesPositions = FormatVersion.isActive(5);
     while (entries.advance()) {
-      storeRecord(port, pane, entries.getKey(), batch.getTimestamp(), entries.getValue());
+      ByteReader value = entries.getValue();
+      buffer.setPosition(0);
+      buffer.writeBytes(value.getArray(), value.getPosition(), value.getRemaining());
+      if (storesPositions) {
+        batch.writePosition(buffer);
+      }
+      reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
+      storeRecord(port, pane, entries.getKey(), batch.getTimestamp(), reader);
     }
+    buffer = ScratchBuffers.recycleBuffer(buffer);
+    ScratchBuffers.releaseArray(reader);
   }
 
   void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
@@ -222,11 +244,15 @@ abstract sealed class RecordPanes implements Panes {
   }
 
   final List<Object> decodeRecords(int port, List<Element> elements) {
-    elements.sort(ORDER);
-    var records = new ArrayList<>(elements.size());
+    var decoded = new ArrayList<DecodedElement>(elements.size());
     for (Element element : elements) {
-      records.add(ports.get(port).codec.fromBytes(element.value()));
+      var input = new ByteReader(element.value());
+      Object value = ports.get(port).codec.readValue(input);
+      decoded.add(new DecodedElement(element, value, InputPosition.readFrom(input)));
     }
+    decoded.sort(RECORD_ORDER);
+    var records = new ArrayList<>(decoded.size());
+    decoded.forEach(element -> records.add(element.value()));
     return records;
   }
 }

@@ -50,6 +50,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -274,7 +275,8 @@ final class SpeculationInterleavingTest {
             node,
             List.of(LATENESS_MILLIS),
             store,
-            new Emitter.Targets("total", edge::writeResult, Map.of()));
+            new Emitter.Targets("total", edge::writeResult, Map.of()),
+            OptionalInt.empty());
     accumulatorCodec = setup.createValueCodec(0);
     current = task.context().record();
     operator =

@@ -1,0 +1,89 @@
+package io.weir.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.weir.api.DataStream;
+import io.weir.api.EventTime;
+import io.weir.api.Graph;
+import io.weir.api.Job;
+import io.weir.api.KeyedStream;
+import io.weir.api.WindowedStream;
+import io.weir.api.Windows;
+import io.weir.testing.job.JobTestDriverTest.UnreachableSink;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A window passes its records on by timestamp, partition and offset, whatever their values. */
+final class WindowListOrderTest {
+  private static final int PARTITION_COUNT = 3;
+
+  record Event(int value, long time, int partition) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"process", "coGroup", "join"})
+  void ordersEqualTimestampsByPartitionAndOffset(String operation) {
+    for (int seed = 0; seed < 4; seed++) {
+      var random = new Random(seed);
+      Job job = createJob(operation);
+      var events = new ArrayList<Event>();
+      try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", PARTITION_COUNT))) {
+        driver.pipeInputAt("others", 0, 0, new Event(0, 0, 0));
+        for (int index = 0; index < 100; index++) {
+          var event =
+              new Event(random.nextInt(), random.nextInt(4), random.nextInt(PARTITION_COUNT));
+          events.add(event);
+          driver.pipeInputAt("events", event.partition(), 0, event);
+          if (random.nextInt(50) == 0) {
+            driver.updateJob(job, Map.of());
+          }
+        }
+        driver.finishInput();
+        events.sort(Comparator.comparingLong(Event::time).thenComparingInt(Event::partition));
+        assertThat(driver.readOutput("output", String.class))
+            .as("seed=%d", seed)
+            .isEqualTo(events.stream().map(Event::toString).toList());
+      }
+    }
+  }
+
+  private static Job createJob(String operation) {
+    return (graph, _) -> {
+      WindowedStream<Integer, Event> events =
+          readEvents(graph, "events").window(Windows.tumbling(Duration.ofSeconds(1)));
+      KeyedStream<Integer, Event> others = readEvents(graph, "others");
+      others
+          .<String>process("copy", String.class, (event, context) -> context.emit("" + event))
+          .writeTo("copies", new UnreachableSink());
+      DataStream<Event> results =
+          switch (operation) {
+            case "process" ->
+                events.<Event>process(
+                    "window", Event.class, (_, list, context) -> list.forEach(context::emit));
+            case "coGroup" ->
+                events.<Event, Event>coGroup(
+                    "window",
+                    others,
+                    Event.class,
+                    (_, list, _, context) -> list.forEach(context::emit));
+            default ->
+                events.<Event, Event>join(
+                    "window", others, Event.class, (event, _, output) -> output.emit(event));
+          };
+      results.map(String.class, Event::toString).writeTo("output", new UnreachableSink());
+    };
+  }
+
+  private static KeyedStream<Integer, Event> readEvents(Graph graph, String id) {
+    return graph
+        .readFrom(
+            id,
+            new InputLog(1).createSource(Event.class),
+            EventTime.withBoundedDisorder(Event::time, Duration.ofMillis(10)))
+        .keyBy(Integer.class, _ -> 0);
+  }
+}

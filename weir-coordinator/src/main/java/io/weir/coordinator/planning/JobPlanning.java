@@ -7,11 +7,13 @@ import io.weir.coordinator.placement.HeapEstimate;
 import io.weir.coordinator.placement.Placer;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.control.ControlMessage;
+import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.PlannedJob;
+import io.weir.protocol.job.Retention;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.protocol.update.PreviousCode;
 import java.util.HashMap;
@@ -99,6 +101,14 @@ public final class JobPlanning {
    * Like the other form, with the code of {@code origin} if that is what {@code plan} was made for.
    */
   public CompletableFuture<JobPlan> describePlan(JobPlan plan, Deployment origin) {
+    // A worker of release 0.4.0 would add the other entries again.
+    if (FormatVersion.isActive(5)
+        && !plan.needsPreviousCode()
+        && Retention.lacksFunctionEntries(plan)
+        && plan.equals(origin.plan())) {
+      // An update must still be able to replace a JAR that is lost or no longer loads.
+      return describePlan(plan, origin.job()).exceptionally(_ -> plan);
+    }
     return describePlan(
         plan, plan.needsPreviousCode() && plan.equals(origin.plan()) ? origin.job() : null);
   }

@@ -80,7 +80,11 @@ public record JobPlan(
     }
     JobPlan reduced =
         described.withVertices(described.vertices.stream().map(Retention::removeEntries).toList());
-    return equals(reduced) || equals(reduced.withOperators(List.of())) ? described : this;
+    return equals(reduced)
+            || equals(reduced.withOperators(List.of()))
+            || equals(Retention.removeFunctionEntries(described))
+        ? described
+        : this;
   }
 
   /** Returns the number of channels, each of which carries one marker per checkpoint. */
@@ -267,7 +271,7 @@ public record JobPlan(
     /** The name of the entry of a function with wall-clock timers. */
     public static final String WALL_CLOCK_TIMERS = "wall-clock-timers";
 
-    private boolean isDeclaredState() {
+    public boolean isDeclaredState() {
       return name.startsWith(STATE_PREFIX) && !layout.equals(DROPPED_LAYOUT);
     }
 

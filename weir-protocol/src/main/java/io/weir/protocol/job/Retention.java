@@ -47,6 +47,12 @@ public final class Retention {
   /** Precedes the id of an operator in which records can wait while all channels are empty. */
   public static final String WAITING_RECORDS_PREFIX = "waiting-records:";
 
+  /** Precedes the name of a keyed operator's input: the fingerprint of its key function. */
+  public static final String KEY_FUNCTION_PREFIX = "key-function:";
+
+  /** Marks a function with event-time timers. */
+  public static final String EVENT_TIME_TIMERS = "event-time-timers";
+
   private static final String LAYOUT = "retention";
 
   private Retention() {}
@@ -78,6 +84,31 @@ public final class Retention {
   /** Returns false for a plan of an earlier release. */
   public static boolean hasEntries(JobPlan plan) {
     return plan.vertices().stream().anyMatch(vertex -> findValues(vertex, HELD_RECORDS) != null);
+  }
+
+  /** Returns true if {@code plan} has keyed operators, and a release up to 0.4.0 has made it. */
+  public static boolean lacksFunctionEntries(JobPlan plan) {
+    return plan.operators().stream().anyMatch(OperatorDescription.Keyed.class::isInstance)
+        && plan.equals(removeFunctionEntries(plan));
+  }
+
+  /** Returns {@code plan} without the entries that describe key functions and timers. */
+  static JobPlan removeFunctionEntries(JobPlan plan) {
+    return plan.withVertices(
+        plan.vertices().stream()
+            .map(
+                vertex ->
+                    vertex.withStates(
+                        vertex.states().stream()
+                            .filter(schema -> !describesFunction(schema))
+                            .toList()))
+            .toList());
+  }
+
+  private static boolean describesFunction(JobPlan.StateSchema schema) {
+    return isEntry(schema)
+        && (schema.name().startsWith(KEY_FUNCTION_PREFIX)
+            || schema.name().equals(EVENT_TIME_TIMERS));
   }
 
   /** Returns the operators with state in the vertices that receive stamps. */

@@ -29,6 +29,8 @@ public enum UpdateCheck {
   ADDED_COMPONENTS(ALLOW_PARTIAL_RESULTS, ":components"),
   /** A default that the operator's stored values depend on has changed. */
   CHANGED_DEFAULTS(ALLOW_PARTIAL_RESULTS, ":defaults"),
+  /** The operator's key function gives a record another key than the stored state has. */
+  CHANGED_KEY(ALLOW_PARTIAL_RESULTS, ":key"),
   /** The bounded source has gained partitions. */
   ADDED_PARTITIONS(ALLOW_PARTIAL_RESULTS, ":partitions"),
   /** The source has a finished partition, and may have become unbounded. */

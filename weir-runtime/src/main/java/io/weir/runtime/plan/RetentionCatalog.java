@@ -43,7 +43,9 @@ public final class RetentionCatalog {
       PhysicalGraph graph, JobPlan plan, @Nullable JobPlan previous, UpdateRefusals refusals) {
     var catalog =
         new RetentionCatalog(graph, plan, previous, new RetentionRules(previous, refusals));
-    return plan.withVertices(plan.vertices().stream().map(catalog::describeVertex).toList());
+    JobPlan described =
+        plan.withVertices(plan.vertices().stream().map(catalog::describeVertex).toList());
+    return FunctionCatalog.addEntries(graph, described, previous, refusals);
   }
 
   private JobPlan.Vertex describeVertex(JobPlan.Vertex planned) {

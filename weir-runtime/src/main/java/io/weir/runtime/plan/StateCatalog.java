@@ -204,7 +204,7 @@ public final class StateCatalog {
         getStateName(spec), timeToLive == null ? layout : "expiring " + layout, spec.valueType());
   }
 
-  private static Input getInput(Node node, int port) {
+  static Input getInput(Node node, int port) {
     return node.inputs().stream().filter(input -> input.port() == port).findFirst().orElseThrow();
   }
 }

@@ -30,7 +30,9 @@ public final class StoredPlans {
     for (int index = 0; index < plan.vertices().size(); index++) {
       checkStates(plan.vertices().get(index), graph, graph.getVertices().get(index));
     }
-
+    if (!plan.needsPreviousCode()) {
+      return FunctionCatalog.addEntries(graph, plan, null, new UpdateRefusals(Map.of()));
+    }
     JobPlan described =
         plan.isDescribed()
             ? plan

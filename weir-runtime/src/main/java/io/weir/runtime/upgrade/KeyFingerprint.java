@@ -1,0 +1,90 @@
+package io.weir.runtime.upgrade;
+
+import io.weir.api.graph.Key;
+import io.weir.codec.Codecs;
+import io.weir.state.KeyHash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a key function returns for the {@link SampleRecords} of its input type. Different keys for
+ * one sample prove that two functions differ. See journal/bugs/update-changes-key-function.md.
+ *
+ * @param keyHashes by sample, or {@code -} where the function or a constructor has thrown
+ * @param leaves the {@link SampleRecords#getLeaves} of the type
+ * @param readLeaves those on which a key depends
+ */
+public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<String> readLeaves) {
+  /** Contradicts no other fingerprint. */
+  public static final KeyFingerprint UNKNOWN = new KeyFingerprint(List.of(), List.of(), List.of());
+
+  private static final int SAMPLE_COUNT = 16;
+  private static final String NO_KEY = "-";
+
+  /** Calls the function of {@code key}. */
+  public static KeyFingerprint computeFingerprint(Class<?> recordType, Key<?, ?> key) {
+    var samples = new SampleRecords(recordType);
+    List<String> keyHashes = hashKeys(samples, key, null);
+    if (!keyHashes.equals(hashKeys(samples, key, null))) {
+      return UNKNOWN;
+    }
+    List<String> leaves = samples.getLeaves();
+    return new KeyFingerprint(
+        keyHashes,
+        leaves,
+        leaves.stream().filter(leaf -> !keyHashes.equals(hashKeys(samples, key, leaf))).toList());
+  }
+
+  static KeyFingerprint parseValues(List<String> values) {
+    return new KeyFingerprint(
+        splitText(values.get(0)), splitText(values.get(1)), splitText(values.get(2)));
+  }
+
+  /** Returns the stored form. */
+  public List<String> formatValues() {
+    return List.of(
+        String.join(" ", keyHashes), String.join(" ", leaves), String.join(" ", readLeaves));
+  }
+
+  /**
+   * Returns true if a sample has different keys. Samples are equal only in the leaves that both
+   * types have, so a function that reads another leaf contradicts nothing.
+   */
+  boolean contradicts(KeyFingerprint other) {
+    return other.leaves.containsAll(readLeaves)
+        && leaves.containsAll(other.readLeaves)
+        && IntStream.range(0, Math.min(keyHashes.size(), other.keyHashes.size()))
+            .filter(index -> !keyHashes.get(index).equals(NO_KEY))
+            .filter(index -> !other.keyHashes.get(index).equals(NO_KEY))
+            .anyMatch(index -> !keyHashes.get(index).equals(other.keyHashes.get(index)));
+  }
+
+  List<String> listReadPaths() {
+    return readLeaves.stream().map(SampleRecords::getPath).toList();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static List<String> hashKeys(
+      SampleRecords samples, Key<?, ?> key, @Nullable String changedLeaf) {
+    var function = (Function<Object, Object>) key.function();
+    var codec = Codecs.forType((Class<Object>) key.type());
+    var hashes = new ArrayList<String>();
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      try {
+        byte[] bytes = codec.toBytes(function.apply(samples.createSample(index, changedLeaf)));
+        hashes.add(Integer.toHexString((int) KeyHash.computeHash(bytes, 0, bytes.length)));
+      } catch (ReflectiveOperationException | RuntimeException | AssertionError _) {
+        // The job's code may refuse values that its real input never has.
+        hashes.add(NO_KEY);
+      }
+    }
+    return hashes;
+  }
+
+  private static List<String> splitText(String text) {
+    return text.isEmpty() ? List.of() : List.of(text.split(" "));
+  }
+}

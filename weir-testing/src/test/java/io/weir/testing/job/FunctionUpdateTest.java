@@ -1,0 +1,230 @@
+package io.weir.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.weir.api.Aggregation;
+import io.weir.api.DataStream;
+import io.weir.api.EventTime;
+import io.weir.api.Job;
+import io.weir.api.KeyedStream;
+import io.weir.api.Windows;
+import io.weir.api.function.ProcessContext;
+import io.weir.api.function.ProcessFunction;
+import io.weir.api.state.ValueSpec;
+import io.weir.testing.job.JobTestDriverTest.UnreachableSink;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Updates that change an operator's key function or remove its timer handler. */
+final class FunctionUpdateTest {
+  enum Operator {
+    PROCESS,
+    TIMERS,
+    WINDOW,
+    JOIN_VERSIONS
+  }
+
+  enum Channel {
+    WEB,
+    STORE
+  }
+
+  record Address(String city, String country) {}
+
+  record Order(long customer, long shop, Address address, Channel channel, List<String> tags) {}
+
+  record RenamedOrder(long buyer, long shop) {}
+
+  record ExtendedOrder(long added, long shop, int customer) {}
+
+  private static final Order ORDER =
+      new Order(1, 2, new Address("turku", "fi"), Channel.WEB, List.of("a"));
+
+  /** The functions of one list give equal keys to {@link #ORDER}, and to records like it. */
+  private static final List<List<Function<Order, String>>> KEY_FUNCTIONS =
+      List.of(
+          List.of(order -> "" + order.customer(), order -> Long.toString(order.customer())),
+          List.of(order -> "" + order.shop(), order -> "" + Math.abs(order.shop())),
+          List.of(order -> "" + order.shop() % 16),
+          List.of(order -> "" + order.shop() % 32),
+          List.of(order -> order.customer() + "/" + order.shop()),
+          List.of(
+              order -> order.address().city(),
+              order -> order.address().city().strip().toLowerCase(Locale.ROOT)),
+          List.of(order -> order.address().country()),
+          List.of(order -> order.channel().name()),
+          List.of(order -> order.tags().getFirst()),
+          List.of(_ -> "all"));
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesExactlyTheKeyFunctionsThatDiffer(Operator operator) {
+    for (List<Function<Order, String>> stored : KEY_FUNCTIONS) {
+      try (var driver = new JobTestDriver(createJob(operator, stored.getFirst()), Map.of())) {
+        driver.pipeInput("orders", ORDER);
+        for (List<Function<Order, String>> other : KEY_FUNCTIONS) {
+          Job job = createJob(operator, other.getLast());
+          if (other.equals(stored)) {
+            driver.updateJob(job, Map.of());
+          } else {
+            assertThatIllegalArgumentException()
+                .isThrownBy(() -> driver.updateJob(job, Map.of()))
+                .withMessageContainingAll("key function", "--allow-partial-results=keyed:key");
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void continuesUnderAnotherKeyWithTheOption() {
+    try (var driver = new JobTestDriver(createCount("count", Order::customer), Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      Job job = createCount("count", order -> order.shop() - 1);
+      driver.updateJob(job, Map.of("weir.allow-partial-results", "keyed:key"));
+      driver.updateJob(job, Map.of());
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("1 1", "1 2");
+    }
+  }
+
+  @Test
+  void acceptsAnotherKeyIfNoStateIsKept() {
+    try (var driver = new JobTestDriver(createCount("count", Order::customer), Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      driver.updateJob(
+          createCount("shop-count", Order::shop), Map.of("weir.allow-dropped-state", "keyed"));
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("1 1", "2 1");
+    }
+  }
+
+  @Test
+  void followsAKeyThroughChangesOfTheRecordType() {
+    Function<Order, ExtendedOrder> extend =
+        order -> new ExtendedOrder(0, order.shop(), (int) order.customer());
+    Function<Order, RenamedOrder> rename = order -> new RenamedOrder(order.customer(), 0);
+    try (var driver = new JobTestDriver(createCount("count", Order::customer), Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      driver.updateJob(
+          createCount("count", RenamedOrder.class, rename, RenamedOrder::buyer), Map.of());
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("1 1", "1 2");
+    }
+    try (var driver =
+        new JobTestDriver(
+            createCount("count", ExtendedOrder.class, extend, order -> (long) order.customer()),
+            Map.of())) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(createCount("count", Order::shop), Map.of()))
+          .withMessageContaining("[record.customer], and now reads [record.shop]");
+      driver.updateJob(createCount("count", Order::customer), Map.of());
+    }
+  }
+
+  @Test
+  void acceptsAKeyFunctionThatRefusesTheSamples() {
+    try (var driver = new JobTestDriver(createCount("count", Order::customer), Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      driver.updateJob(
+          createCount("count", order -> List.of(0L, 1L).get((int) order.customer())), Map.of());
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("1 1", "1 2");
+    }
+  }
+
+  @Test
+  void dropsPendingTimersOnlyWithTheOption() {
+    Job withoutHandler =
+        createJob(
+            orders ->
+                orders
+                    .keyBy(String.class, _ -> "all")
+                    .<String>process("keyed", String.class, (_, _) -> {}));
+    try (var driver = new JobTestDriver(createJob(Operator.TIMERS, _ -> "all"), Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(withoutHandler, Map.of()))
+          .withMessageContainingAll("handleTimer", "--allow-dropped-state=keyed");
+      driver.advanceLogTime("orders", 2000);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("timer 1000");
+
+      driver.pipeInputAt("orders", 0, 2000, ORDER);
+      driver.updateJob(withoutHandler, Map.of("weir.allow-dropped-state", "keyed"));
+      driver.updateJob(withoutHandler, Map.of());
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).isEmpty();
+    }
+  }
+
+  private static Job createJob(Operator operator, Function<Order, String> keyFunction) {
+    return createJob(
+        orders -> {
+          KeyedStream<String, Order> keyed = orders.keyBy(String.class, keyFunction);
+          return switch (operator) {
+            case PROCESS -> countRecords("count", keyed);
+            case TIMERS -> keyed.process("keyed", String.class, new TimerFunction());
+            case WINDOW ->
+                keyed
+                    .window(Windows.tumbling(Duration.ofSeconds(1)))
+                    .aggregate(Aggregation.count())
+                    .process("keyed", String.class, (_, count, out) -> out.emit("count " + count));
+            case JOIN_VERSIONS ->
+                orders
+                    .keyBy(String.class, _ -> "all")
+                    .<Order, String>joinTemporal("keyed", keyed, String.class, (_, _, _) -> {});
+          };
+        });
+  }
+
+  private static Job createCount(String stateName, Function<Order, Long> keyFunction) {
+    return createCount(stateName, Order.class, order -> order, keyFunction);
+  }
+
+  private static <T> Job createCount(
+      String stateName, Class<T> type, Function<Order, T> mapper, Function<T, Long> keyFunction) {
+    return createJob(
+        orders -> countRecords(stateName, orders.map(type, mapper).keyBy(Long.class, keyFunction)));
+  }
+
+  private static <K, T> DataStream<String> countRecords(String name, KeyedStream<K, T> records) {
+    var spec = new ValueSpec<>(name, Long.class);
+    return records.<String>process(
+        "keyed",
+        String.class,
+        (_, context) -> {
+          long count = context.getState(spec).getOrDefault(0L) + 1;
+          context.getState(spec).set(count);
+          context.emit(context.getKey() + " " + count);
+        },
+        spec);
+  }
+
+  private static Job createJob(Function<DataStream<Order>, DataStream<String>> operators) {
+    return (graph, _) ->
+        operators
+            .apply(
+                graph.readFrom(
+                    "orders", new InputLog(1).createSource(Order.class), EventTime.ofLogTime()))
+            .writeTo("output", new UnreachableSink());
+  }
+
+  private static final class TimerFunction implements ProcessFunction<String, Order, String> {
+    @Override
+    public void processRecord(Order order, ProcessContext<String, String> context) {
+      context.registerTimer(context.getTimestamp() + 1000);
+    }
+
+    @Override
+    public void handleTimer(long timestamp, ProcessContext<String, String> context) {
+      context.emit("timer " + timestamp);
+    }
+  }
+}

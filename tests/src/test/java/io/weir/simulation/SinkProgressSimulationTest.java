@@ -1198,7 +1198,31 @@ final class SinkProgressSimulationTest {
     assertExactOutput();
   }
 
+  @SeededTest(seedCount = 6)
+  void stopsIfProgressIsDeletedBeforeACheckpointHasTheFirstClaim(long seed) {
+    createCluster(seed);
+    job.sink.available = false;
+    callLeader(leader -> leader.submitJob(createSpec("job")));
+    runFor(2000);
+    job.sink.available = true;
+    waitUntil(() -> job.sink.lineCount > 0);
+
+    job.sink.available = false;
+    restartWorkers();
+    deleteProgress.run();
+    runFor(50);
+    job.sink.available = true;
+
+    waitForError("the destination's progress is absent");
+  }
+
   private void startJob(long seed) {
+    createCluster(seed);
+    callLeader(leader -> leader.submitJob(createSpec("job")));
+    runFor(1000 + queue.random.nextInt(1000));
+  }
+
+  private void createCluster(long seed) {
     queue = new EventQueue(seed);
     cluster =
         new SimulatedCluster(
@@ -1210,8 +1234,6 @@ final class SinkProgressSimulationTest {
     deleteProgress = job.sink.createBackup();
     runFor(600);
     restoreInitialStore = cluster.store.createBackup();
-    callLeader(leader -> leader.submitJob(createSpec("job")));
-    runFor(1000 + queue.random.nextInt(1000));
   }
 
   private JobPlan.Routing getSinkRouting() {

@@ -66,7 +66,14 @@ final class ProgressFiles {
           "output directory=%s does not exist: restore it, or run `%s`"
               .formatted(directory, claim.formatResetCommand()));
     }
+    var markers =
+        new OwnerMarkers(progressDirectory, context.operatorId(), shard, context.jobName());
+    List<Long> markedOwners = markers.listOwners();
     List<Entry> entries = readEntries();
+    if (!claim.isReset() && lacksOwnerFile(entries, markedOwners)) {
+      // The other files are out of date, so only a shard that needs no progress may continue.
+      var _ = claim.resolveSequence(null, _ -> null);
+    }
     long ownerSequence =
         entries.stream()
             .filter(Entry::owner)
@@ -116,11 +123,20 @@ final class ProgressFiles {
       }
       throw exception;
     }
+    if (!markedOwners.isEmpty()
+        || entries.stream().anyMatch(entry -> entry.jobSequence() != context.jobSequence())) {
+      markers.recordOwner(context.jobSequence(), markedOwners);
+    }
     Path pendingFile = progressDirectory.resolve(getPendingPrefix() + UUID.randomUUID());
     WriteIntents intents = getIntents(context.jobSequence());
     intents.removeIntentsUpTo(continuesSegment ? sequence : Long.MAX_VALUE);
     return new SegmentWriter(
         segments, file, intents, pendingFile, progress, claim.formatResetCommand());
+  }
+
+  private static boolean lacksOwnerFile(List<Entry> entries, List<Long> markedOwners) {
+    return entries.stream().noneMatch(Entry::owner)
+        && markedOwners.stream().anyMatch(job -> findLatest(entries, job).isEmpty());
   }
 
   /** Returns the last chunk after {@code entry} that is written or may still be, or 0 for none. */

@@ -88,7 +88,36 @@ class FileSinkTest extends SinkContract {
     }
     openWriter(sink, jobSequence, 2, 0).publishChunks(List.of(second), jobSequence == 2 ? 1 : 2);
     assertOutput(createSamples(0, 20));
-    assertThat(directory.resolve(".progress").toFile().list()).hasSize((int) jobSequence);
+    // A second job adds its progress file and its owner marker.
+    assertThat(directory.resolve(".progress").toFile().list()).hasSize(jobSequence == 1 ? 1 : 3);
+  }
+
+  /** Each job displaces the previous one, and the next claim is that of any job. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void offersNoFormerProgressAsTheLatestAfterTheLossOfAnyFile(int jobCount) throws Exception {
+    Sink<Sample> sink = createSink(1);
+    for (int job = 1; job <= jobCount; job++) {
+      openWriter(sink, job, 1, 0)
+          .publishChunks(List.of(createChunk(sink, createSamples(0, 10))), 1);
+    }
+    for (File file : directory.resolve(".progress").toFile().listFiles()) {
+      byte[] bytes = Files.readAllBytes(file.toPath());
+      Files.delete(file.toPath());
+      for (long job = 1; job <= jobCount + 1; job++) {
+        long claimant = job;
+        ShardClaim claim =
+            (current, history) -> {
+              boolean absent = current == null && history.findProgress(1) == null;
+              throw new IllegalStateException(
+                  "ownerIsKnown="
+                      + (absent || (current != null && current.jobSequence() == jobCount)));
+            };
+        assertThatThrownBy(() -> claimShard(sink, claimant, 2, claim), "%s", file.getName())
+            .hasMessage("ownerIsKnown=true");
+      }
+      Files.write(file.toPath(), bytes);
+    }
   }
 
   @Test

@@ -96,6 +96,12 @@ public final class StoreLayout {
     return "%sclaim-barriers/%s@%s@".formatted(getJobPrefix(jobId), sinkId, barrierName);
   }
 
+  /** Returns the empty object that precedes the first publication of the log {@code logId}. */
+  public static String getFirstClaimObject(String jobId, String sinkId, int shard, long logId) {
+    return "%sfirst-claims/%s@%s@%s"
+        .formatted(getJobPrefix(jobId), sinkId, shard, Long.toHexString(logId));
+  }
+
   /** Returns the empty object that precedes a shard's diversions. It outlasts the job. */
   public static String getDiversionObject(
       long jobSequence, String sinkId, int shard, long divertSequence, long revision) {

@@ -68,6 +68,11 @@ record ShardOwnership(
     return new ShardOwnership(progressName, fresh, Permission.RESET, inheritance, barrierName);
   }
 
+  /** Returns the ownership of a shard that an earlier attempt has claimed after the checkpoint. */
+  ShardOwnership withEarlierClaim() {
+    return new ShardOwnership(progressName, false, permission, inheritance, barrierName);
+  }
+
   /** Returns the ownership after a claim, which has {@code passedBarrier} or still waits there. */
   ShardOwnership withClaim(boolean passedBarrier) {
     return new ShardOwnership(

@@ -6,6 +6,7 @@ import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
 import java.io.IOException;
@@ -344,6 +345,11 @@ final class ShardPublisher {
     }
     if (restoredState != null) {
       confirmedBaseSequence = ConfirmedOutput.readConfirmedSequence(context, restoredState);
+      if (ownership.fresh()
+          && restoredState.getLastSequence() > 0
+          && context.storage().hasMarker(getFirstClaimMarker())) {
+        ownership = ownership.withEarlierClaim();
+      }
       restoredState = null;
     }
     attemptedSequence = Math.max(attemptedSequence, announcedSequence);
@@ -357,6 +363,9 @@ final class ShardPublisher {
             attemptedSequence);
     var claim = new CheckedClaim(context, check, divertSequence);
     current = claim.claimShard(sink);
+    if (ownership.fresh()) {
+      recordFirstClaim(current);
+    }
     long sequence = current.getPublishedSequence();
     failureCount = sequence > publishedSequence ? 0 : failureCount;
     publishedSequence = sequence;
@@ -365,6 +374,24 @@ final class ShardPublisher {
     writer = current;
     barrier.checkClaim(claim);
     return current;
+  }
+
+  /** Chunks can be visible before a checkpoint has the claim, so absent progress is no proof. */
+  private void recordFirstClaim(SinkWriter claimed) throws IOException {
+    try {
+      context.storage().putMarker(getFirstClaimMarker());
+    } catch (IOException | RuntimeException exception) {
+      claimed.close();
+      throw exception;
+    }
+  }
+
+  private String getFirstClaimMarker() {
+    return StoreLayout.getFirstClaimObject(
+        context.deployment().job().getSubmissionId(),
+        shard.sinkId(),
+        shard.index(),
+        chunkIds.logId());
   }
 
   private PublicationResult writeChunks(ChunkRange range) throws IOException {

@@ -48,10 +48,9 @@ It now computes both extreme orders, and a job whose lookups differ between them
 Sorting such ties by timestamp would make the output unique. Ascending order contradicts the emission order of a function with timers, whose timer runs after the records of its log time and has the lowest timestamp.
 Descending order contradicts it for a timer that is set behind the watermark. Either would exchange a choice between two valid outputs for a violation of the order of emission, so neither was built.
 
-## What cannot be detected
+## A `reduce` with another key
 
-The `reduce` behind a multiplying operator must have the key of the preceding stateful operator. The planner sees two key functions, usually of different record types, and their equivalence is undecidable.
-A graph with another key has the same plan, and is correct if the sorted function needs only the order within each key of that `reduce`. Refusing it would also refuse the change that the error names.
+The planner cannot compare two key functions, and up to 0.4.0 such a `reduce` lost the order. [Roots in the result paths](bugs/reduce-with-another-key-reorders.md) now keep it, without a migration. The refusals remain for the stored paths that have none.
 
 ## Stored jobs
 

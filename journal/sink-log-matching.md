@@ -42,10 +42,9 @@ Chunks above a publication limit get the digest of their content as their id, wh
 ## Assumptions
 
 - Two histories of one job that diverged before the upgrade, without a recorded reset, have equal progress. Nothing stored tells them apart.
-- A new job accepts absent progress until a checkpoint has its claim. Its state then equals that of a job that has never published, so a deletion in that interval, or together with a store's backup from then, repeats output.
+- A new job accepts absent progress until a checkpoint or [a marker](bugs/progress-deleted-after-first-claim.md) has its first claim. A savepoint or a store's backup from before then has neither, so together with a deletion it repeats output.
 - A destination's output and progress are backed up and restored together.
 - A file system has no conditional write. A displaced job that is paused after the check of its claim still appends one chunk to its own segment, which a job from its savepoint publishes too.
-- Release 0.1.0 wrote progress files without an owner, so a directory whose owner's file alone is deleted looks like one of that release.
 
 ## Cost
 

@@ -48,5 +48,5 @@ On 0.3.0, without the previous job and with its boolean options, 24 of the first
 ## What stays undetectable
 
 - **Previous code with an equal plan, but another graph.** The two graphs of `findsEqualEarlierPlansOnBothSidesOfABroadcastJoin` store the same plan, and a savepoint holds no code. The same applies to a lateness under 0.1.0, or a sink's key, header and types.
-- **Another key function, or another meaning of a stored value.** Whether two functions are equal is undecidable, and refusing every new JAR would end updates. `declareStateSetting` makes it checkable.
+- **A key function that agrees on [the samples](bugs/update-changes-key-function.md), or another meaning of a stored value.** Whether two functions are equal is undecidable, and refusing every new JAR would end updates. `declareStateSetting` makes it checkable.
 - **An untagged PostgreSQL row whose component had already changed its type under 0.2.0 or 0.3.0.** The `int` and the `long` 20270105 have the same bytes, and no stored plan has the first type.

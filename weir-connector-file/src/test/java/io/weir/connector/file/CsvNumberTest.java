@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.connector.SourceReader;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +65,14 @@ final class CsvNumberTest {
     assertThat(readText(text, FORMAT.withDecimalSeparator(',')).listValues())
         .hasSize(252)
         .startsWith(new Sale(1, 1234));
+  }
+
+  @Test
+  @ExpectedFailure(value = "grouped-number-read-as-fraction", message = "a grouped 1234")
+  void readsNoGroupedNumberAsAFraction() throws IOException {
+    assertThat(readText("count,amount\n1,950\n2,1.234\n", FORMAT).listValues())
+        .as("a grouped 1234")
+        .doesNotContain(new Sale(2, 1.234));
   }
 
   @Test

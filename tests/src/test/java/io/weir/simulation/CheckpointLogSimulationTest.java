@@ -55,6 +55,25 @@ final class CheckpointLogSimulationTest {
     new Simulation(seed, directory, RegionJob::new).runWithStoreOutage();
   }
 
+  @SeededTest(seedCount = 12)
+  void commitsThroughAnOutageThatFollowsAFailedAppend(long seed) {
+    startJobWithAmpleMemory(seed);
+    cluster.checkpointLogs.failsNextAppend = true;
+    assertThat(queue.runUntil(3000, () -> !cluster.checkpointLogs.failsNextAppend)).isTrue();
+    var written = new AtomicBoolean();
+    String prefix = StoreLayout.getCheckpointPrefix(getRegion().job().id());
+    cluster.store.writeListener = name -> written.compareAndSet(false, name.startsWith(prefix));
+    assertThat(queue.runUntil(3000, written::get)).isTrue();
+    queue.runUntil(queue.random.nextInt(3), () -> false);
+
+    cluster.store.startErrors(Integer.MAX_VALUE, 1);
+
+    checkRegionPublishesAllOutput();
+    cluster.store.startErrors(0, 1);
+    restartWorkers();
+    finishJob();
+  }
+
   @SeededTest(seedCount = 2)
   void writesFewCheckpointsToTheStoreAndDeletesTheLogAtTheEnd(long seed) {
     startJob(seed);
@@ -424,6 +443,24 @@ final class CheckpointLogSimulationTest {
     createCluster(seed);
     submitJob(transports);
     assertThat(queue.runUntil(3000, cluster.checkpointLogs::endsWithCommittedRecord)).isTrue();
+  }
+
+  /** Memory pressure installs state files before their verification. */
+  private void startJobWithAmpleMemory(long seed) {
+    createCluster(seed);
+    cluster.hasAmpleMemory = true;
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 0));
+    queue.runUntil(600, () -> false);
+    submitJob(List.of());
+    assertThat(queue.runUntil(3000, () -> cluster.checkpointLogs.isUsedByAll(getRegion())))
+        .isTrue();
+  }
+
+  private void checkRegionPublishesAllOutput() {
+    ExpectedOutput output = cluster.job.outputs.getFirst();
+    assertThat(queue.runUntil(60_000, () -> output.getMissingCount() == 0))
+        .as(cluster::describeProgress)
+        .isTrue();
   }
 
   private void createCluster(long seed) {

@@ -39,6 +39,9 @@ final class SimulatedCheckpointLogs {
   int readCount;
   int errorCount;
 
+  /** Fails the next append, like a slow broker. The log answers all other calls. */
+  boolean failsNextAppend;
+
   SimulatedCheckpointLogs(EventQueue queue, CommitHistory commits) {
     this.queue = queue;
     this.commits = commits;
@@ -137,6 +140,10 @@ final class SimulatedCheckpointLogs {
           };
       try {
         injectError();
+        if (failsNextAppend) {
+          failsNextAppend = false;
+          throw new IOException("injected");
+        }
       } catch (IOException exception) {
         queue.applyFailedWrite(append);
         throw exception;

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -121,9 +122,7 @@ final class CheckpointWriter {
       startWrite(
           checkpointId,
           () -> logWriter.writeCheckpoint(request),
-          result -> {
-            var _ = result.thenAcceptAsync(listener::accept, context.mailbox());
-          },
+          result -> forwardResult(result, listener),
           cleanup);
       return;
     }
@@ -199,6 +198,17 @@ final class CheckpointWriter {
     sent.part().markStored(stored.displacementBytes());
     sent.listener().run();
     resumeDeferredWrite();
+  }
+
+  /** A failure of {@code result} or of {@code listener} is thrown in the mailbox. */
+  private void forwardResult(CompletableFuture<Long> result, LongConsumer listener) {
+    Runnable continuation =
+        () -> {
+          if (!abandoned) {
+            listener.accept(result.join());
+          }
+        };
+    var _ = result.whenComplete((_, _) -> context.mailbox().execute(continuation));
   }
 
   private void resumeDeferredWrite() {

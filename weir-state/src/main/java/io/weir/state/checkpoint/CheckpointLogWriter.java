@@ -7,6 +7,7 @@ import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.state.TaskSnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,8 +22,9 @@ import org.slf4j.LoggerFactory;
  * log is unavailable. See journal/checkpoint-log.md.
  *
  * <p>An append never depends on a request to the store: a consolidation runs in the background, and
- * its blobs get their locations only after the leader has verified it. Thread-safe, with one write
- * in flight. No lock is held during I/O.
+ * the blobs of any object in the store get their locations only after the leader has verified it,
+ * unless they exceed the {@link Limits}. Thread-safe, with one write in flight. No lock is held
+ * during I/O.
  */
 public final class CheckpointLogWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLogWriter.class);
@@ -62,9 +64,24 @@ public final class CheckpointLogWriter {
       CheckpointOverflow overflow,
       boolean consolidates) {}
 
-  /** An appended object that is also being written to the store. */
-  private record Consolidation(
-      long checkpointId, CheckpointObject object, CompletableFuture<Boolean> stored) {}
+  /**
+   * An object in the store whose blobs get their locations once the leader has verified it.
+   *
+   * @param stored completes with false if its write has failed
+   */
+  private record PendingObject(
+      long checkpointId,
+      CheckpointObject object,
+      boolean consolidates,
+      CompletableFuture<Boolean> stored) {}
+
+  private enum WriteMode {
+    APPEND,
+    /** The log has no verified binding. */
+    STORE,
+    /** The blobs get their locations at once, so later checkpoints wait for the verification. */
+    STORE_AND_EVICT
+  }
 
   private final JobStorage storage;
   private final ObjectStore store;
@@ -76,7 +93,7 @@ public final class CheckpointLogWriter {
   private final BoundLog log;
   private final LogChain chain;
   private final FallbackWrite.Context fallbackContext;
-  private @Nullable Consolidation consolidation;
+  private @Nullable PendingObject pendingObject;
   private @Nullable FallbackWrite fallback;
   private long consolidatedId;
   private long firstRecordId;
@@ -86,7 +103,7 @@ public final class CheckpointLogWriter {
 
   private long storedId;
 
-  /** Only a commit lets the root trim the log. */
+  /** Only a commit lets the root trim the log, and ends the repetition of unverified blobs. */
   private long uncommittedBytes;
 
   private boolean closed;
@@ -114,27 +131,29 @@ public final class CheckpointLogWriter {
   /**
    * Like {@link CheckpointOverflow#writeCheckpoint}, and may be retried likewise. It blocks while
    * it reads the blobs, and the result completes with the written bytes once the checkpoint is
-   * durable. An attempt's first object goes to the store, so a late write of an earlier attempt
-   * changes no location.
+   * durable.
    */
   public CompletableFuture<Long> writeCheckpoint(Request request) throws IOException {
     long checkpointId = request.checkpointId();
     tracker.readManifests(request.snapshots());
-    if (startWrite(checkpointId)) {
+    WriteMode mode = startWrite(request);
+    if (mode != WriteMode.STORE_AND_EVICT) {
       var object = new CheckpointObject(checkpointId, objectIndex, request.snapshots());
       if (object.getBlobBytes() <= maxUnstoredBytes) {
-        return appendObject(request, object);
+        return mode == WriteMode.APPEND
+            ? appendObject(request, object)
+            : writeFallback(request, object, object.toBytes(), false);
       }
     }
     long sizeBytes = request.overflow().writeCheckpoint(objectIndex);
-    finishInStore(request);
+    finishInStore(request, null);
     return CompletableFuture.completedFuture(sizeBytes);
   }
 
   /** Returns the state after the last write. */
   public synchronized LogProgress getProgress() {
-    return new LogProgress(
-        firstRecordId, consolidatedId, consolidation != null, tracker.listUnverified());
+    boolean consolidating = pendingObject != null && pendingObject.consolidates();
+    return new LogProgress(firstRecordId, consolidatedId, consolidating, tracker.listUnverified());
   }
 
   public synchronized void handleCommit(long checkpointId) {
@@ -162,23 +181,31 @@ public final class CheckpointLogWriter {
     }
   }
 
-  /** Returns false if the checkpoint must go to the store, as a retry does. */
-  private synchronized boolean startWrite(long checkpointId) {
+  private synchronized WriteMode startWrite(Request request) {
+    long checkpointId = request.checkpointId();
     if (startedId == checkpointId || closed) {
-      return false;
+      return WriteMode.STORE_AND_EVICT;
+    }
+    if (startedId == 0) {
+      // A rollback in place shares blobs with the writes of earlier attempts, which may end late.
+      request.snapshots().stream()
+          .flatMap(TaskSnapshot::streamAllBlobs)
+          .forEach(blob -> ((StoredBlob) blob).ignoreWritesBefore(checkpointId));
     }
     startedId = checkpointId;
-    finishConsolidation();
+    applyVerifiedObject();
     String bindingName = log.findBindingName();
     boolean verified = bindingName != null && tracker.isVerified(bindingName);
     if (storedId != 0 && storedId == checkpointId - 1 && !(verified && log.isAvailable())) {
       log.renewBinding(checkpointId);
     }
     // Blobs that the disk has refused pause the tasks until the store has them.
-    return verified
-        && Objects.equals(bindingName, log.findBindingName())
-        && uncommittedBytes <= 2 * maxUnstoredBytes
-        && !storage.isSpillBlocked();
+    if (uncommittedBytes > 2 * maxUnstoredBytes || storage.isSpillBlocked()) {
+      return WriteMode.STORE_AND_EVICT;
+    }
+    return verified && Objects.equals(bindingName, log.findBindingName())
+        ? WriteMode.APPEND
+        : WriteMode.STORE;
   }
 
   private CompletableFuture<Long> appendObject(Request request, CheckpointObject object)
@@ -195,35 +222,42 @@ public final class CheckpointLogWriter {
       finishInLog(request, object, whole, entry.firstId(), record.length);
       return CompletableFuture.completedFuture((long) record.length);
     }
-    chain.restartChain();
-    byte[] bytes = whole == null ? object.toBytes() : whole;
-    return startFallback(name, bytes)
-        .thenApply(
-            destination -> {
-              if (destination == FallbackWrite.Destination.STORE) {
-                object.markStored(0);
-                finishInStore(request);
-              } else {
-                finishInLog(request, object, whole, request.checkpointId(), bytes.length);
-              }
-              return (long) bytes.length;
-            });
+    return writeFallback(request, object, whole == null ? object.toBytes() : whole, true);
   }
 
-  private synchronized CompletableFuture<FallbackWrite.Destination> startFallback(
-      String name, byte[] bytes) {
-    var write = new FallbackWrite(fallbackContext, name, bytes);
+  /** {@code bytes} are those of {@code object}. */
+  private synchronized CompletableFuture<Long> writeFallback(
+      Request request, CheckpointObject object, byte[] bytes, boolean allowsAppend) {
+    chain.restartChain();
+    var write = new FallbackWrite(fallbackContext, getObjectName(request.checkpointId()), bytes);
     fallback = write;
     if (!closed) {
-      write.startWrite();
+      write.startWrite(allowsAppend);
     }
-    return write.result;
+    return write.result.thenApply(
+        destination -> {
+          if (destination == FallbackWrite.Destination.STORE) {
+            finishInStore(request, object);
+          } else {
+            byte[] whole = request.consolidates() ? bytes : null;
+            finishInLog(request, object, whole, request.checkpointId(), bytes.length);
+          }
+          return (long) bytes.length;
+        });
   }
 
-  private synchronized void finishInStore(Request request) {
+  /** {@code object} is null if its blobs already have their locations. */
+  private synchronized void finishInStore(Request request, @Nullable CheckpointObject object) {
     storedId = request.checkpointId();
     firstRecordId = storedId;
-    consolidatedId = request.consolidates() ? storedId : consolidatedId;
+    chain.restartChain();
+    if (object != null) {
+      uncommittedBytes += object.getBlobBytes();
+      trackObject(request, object, CompletableFuture.completedFuture(true));
+    } else if (request.consolidates()) {
+      pendingObject = null;
+      consolidatedId = storedId;
+    }
     recordReferences(request, List.of(getObjectName(storedId)));
   }
 
@@ -233,12 +267,26 @@ public final class CheckpointLogWriter {
     firstRecordId = firstId;
     uncommittedBytes += length;
     if (whole != null) {
-      var started = new Consolidation(request.checkpointId(), object, new CompletableFuture<>());
-      consolidation = started;
-      scheduler.executeBlocking(
-          () -> started.stored().complete(tryPut(getObjectName(started.checkpointId()), whole)));
+      String name = getObjectName(request.checkpointId());
+      trackObject(
+          request,
+          object,
+          CompletableFuture.supplyAsync(() -> tryPut(name, whole), scheduler::executeBlocking));
     }
     recordReferences(request, List.of());
+  }
+
+  /**
+   * The collector keeps only what a consolidated checkpoint refers to, so no earlier object may
+   * give a blob its location afterwards. The root starts no consolidation before the previous one
+   * has ended. Any other object gives no locations if one is pending, which bounds the memory.
+   */
+  private void trackObject(
+      Request request, CheckpointObject object, CompletableFuture<Boolean> stored) {
+    if (request.consolidates() || pendingObject == null) {
+      pendingObject =
+          new PendingObject(request.checkpointId(), object, request.consolidates(), stored);
+    }
   }
 
   private void recordReferences(Request request, List<String> requiredNames) {
@@ -247,8 +295,8 @@ public final class CheckpointLogWriter {
     if (log.findBindingName() instanceof String bindingName) {
       announcedNames.add(bindingName);
     }
-    if (consolidation != null && consolidation.stored().getNow(false)) {
-      announcedNames.add(getObjectName(consolidation.checkpointId()));
+    if (pendingObject != null && pendingObject.stored().getNow(false)) {
+      announcedNames.add(getObjectName(pendingObject.checkpointId()));
     }
     tracker.recordCheckpoint(
         request.checkpointId(), request.snapshots(), requiredNames, announcedNames);
@@ -258,27 +306,24 @@ public final class CheckpointLogWriter {
     try {
       store.putObject(name, ObjectContent.wrapBytes(bytes));
       return true;
-    } catch (IOException exception) {
+    } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("cannot consolidate object={}: {}", name, exception.toString());
       return false;
     }
   }
 
-  /**
-   * The collector keeps only what a consolidated checkpoint refers to. So its object needs the
-   * locations of the previous consolidation, and the root starts none before that has ended.
-   */
-  private void finishConsolidation() {
-    Consolidation pending = consolidation;
+  /** Throws if the pending object's write has ended with an exception other than an I/O error. */
+  private void applyVerifiedObject() {
+    PendingObject pending = pendingObject;
     if (pending == null || !pending.stored().isDone()) {
       return;
     }
     if (!pending.stored().join()) {
-      consolidation = null;
+      pendingObject = null;
     } else if (tracker.isVerified(getObjectName(pending.checkpointId()))) {
       pending.object().markStored(0);
-      consolidatedId = pending.checkpointId();
-      consolidation = null;
+      consolidatedId = pending.consolidates() ? pending.checkpointId() : consolidatedId;
+      pendingObject = null;
     }
   }
 

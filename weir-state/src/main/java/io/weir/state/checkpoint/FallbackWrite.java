@@ -6,6 +6,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,7 +36,7 @@ final class FallbackWrite {
   record Context(
       ObjectStore store, BoundLog log, Scheduler scheduler, AtomicBoolean putInProgress) {}
 
-  /** Cancelling it ends the retries. */
+  /** Fails with any exception other than an I/O error. Cancelling it ends the retries. */
   final CompletableFuture<Destination> result = new CompletableFuture<>();
 
   private final Context context;
@@ -48,9 +49,12 @@ final class FallbackWrite {
     this.bytes = bytes;
   }
 
-  void startWrite() {
-    context.scheduler().executeBlocking(() -> tryPut(0));
-    scheduleRetry(POLL_NANOS, () -> tryAppend(0));
+  /** {@code allowsAppend} is false unless the leader has verified the log's binding. */
+  void startWrite(boolean allowsAppend) {
+    executeStep(() -> tryPut(0));
+    if (allowsAppend) {
+      scheduleRetry(POLL_NANOS, () -> tryAppend(0));
+    }
   }
 
   private void tryPut(int failureCount) {
@@ -65,7 +69,7 @@ final class FallbackWrite {
         context.putInProgress().set(false);
       }
       result.complete(Destination.STORE);
-    } catch (IOException exception) {
+    } catch (IOException | UncheckedIOException exception) {
       LOGGER.warn("cannot write object={}: {}", objectName, exception.toString());
       scheduleRetry(
           TimeUnit.MILLISECONDS.toNanos(PUT_BACKOFF.computeDelayMillis(failureCount)),
@@ -96,7 +100,20 @@ final class FallbackWrite {
             delayNanos,
             () -> {
               if (!result.isDone()) {
-                context.scheduler().executeBlocking(retry);
+                executeStep(retry);
+              }
+            });
+  }
+
+  private void executeStep(Runnable step) {
+    context
+        .scheduler()
+        .executeBlocking(
+            () -> {
+              try {
+                step.run();
+              } catch (RuntimeException exception) {
+                result.completeExceptionally(exception);
               }
             });
   }

@@ -70,6 +70,10 @@ final class ReferenceTracker {
     names.stream()
         .filter(name -> !verifiedNames.contains(name))
         .forEach(name -> unverifiedIdsByName.merge(name, checkpointId, Math::min));
+    // An earlier checkpoint's own object is only announced, unless a blob has its location there.
+    announcedNames.stream()
+        .filter(name -> !names.contains(name))
+        .forEach(unverifiedIdsByName::remove);
     var _ = announceObjects(announcedNames);
     names.addAll(announcedNames);
     for (TaskSnapshot snapshot : snapshots) {

@@ -23,6 +23,7 @@ final class StoredBlob implements Blob {
   private byte @Nullable [] bytes;
   private SpillFiles.@Nullable Range spillRange;
   private @Nullable BlobLocation location;
+  private long minCheckpointId;
   private int referenceCount = 1;
   private volatile @Nullable Integer checksum;
 
@@ -113,11 +114,19 @@ final class StoredBlob implements Blob {
     return location;
   }
 
+  /** Makes {@link #markStored} ignore the objects of checkpoints before {@code checkpointId}. */
+  synchronized void ignoreWritesBefore(long checkpointId) {
+    minCheckpointId = Math.max(minCheckpointId, checkpointId);
+  }
+
   /**
    * Records that the blob is durable. The write of an abandoned attempt may end after a later one,
    * whose object the collector spares instead.
    */
   synchronized void markStored(BlobLocation stored) {
+    if (stored.checkpointId() < minCheckpointId) {
+      return;
+    }
     if (location == null || location.checkpointId() < stored.checkpointId()) {
       location = stored;
     }

@@ -2,6 +2,7 @@ package io.weir.state.checkpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
@@ -18,8 +19,10 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
@@ -134,9 +137,13 @@ final class CheckpointLogWriterTest {
   private final QueueScheduler scheduler = new QueueScheduler();
   private final List<Blob> blobs = new ArrayList<>();
   private boolean storeDown;
+  private boolean storeThrowsUnchecked;
   private final ObjectStore store =
       new MemoryStore(
           () -> {
+            if (storeThrowsUnchecked) {
+              throw new IllegalStateException("injected");
+            }
             if (storeDown) {
               throw new IOException("injected");
             }
@@ -148,15 +155,7 @@ final class CheckpointLogWriterTest {
   @BeforeEach
   void bindWriter(@TempDir Path directory) throws IOException {
     storage = new StateBackend(store, directory, 1 << 20, scheduler).openJob(JOB_ID);
-    writer =
-        new CheckpointLogWriter(
-            storage,
-            log,
-            scheduler,
-            JOB_ID,
-            0,
-            new ReferenceTracker(new ReferenceVerifier(store, JOB_ID, 0, List.of()), JOB_ID),
-            new CheckpointLogWriter.Limits(MAX_UNSTORED_BYTES, FRAGMENT_BYTES));
+    openWriter();
     for (int count = 0; count < 4; count++) {
       commitCheckpoint();
     }
@@ -278,7 +277,132 @@ final class CheckpointLogWriterTest {
         .isBetween(MAX_UNSTORED_BYTES, 3 * MAX_UNSTORED_BYTES);
   }
 
-  private void writeCheckpoint() throws IOException {
+  /**
+   * Draws failed appends, consolidations, new attempts and delayed verifications. The collector
+   * keeps what the last consolidated checkpoint refers to, and newer objects.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void refersOnlyToVerifiedObjectsThatTheCollectorKeeps(int seed) throws IOException {
+    var random = new Random(seed);
+    long consolidationId = 0;
+    long collectedId = 0;
+    int referenceCount = 0;
+    var verifiedNames = new HashSet<String>();
+    for (int count = 0; count < 400; count++) {
+      if (random.nextInt(40) == 0) {
+        startNextAttempt();
+        consolidationId = 0;
+      }
+      blobs.removeIf(_ -> random.nextInt(8) == 0);
+      blobs.add(storage.createBlob(new byte[1 + random.nextInt(100)]));
+      log.failsNextAppend = random.nextInt(4) == 0;
+      boolean consolidates =
+          consolidationId == 0 || (!writer.getProgress().consolidating() && random.nextInt(4) == 0);
+      assertThat(startWrite(consolidates)).isCompleted();
+      consolidationId = consolidates ? checkpointId : consolidationId;
+
+      LogProgress progress = writer.getProgress();
+      if (progress.consolidatedId() == consolidationId && consolidationId != collectedId) {
+        collectedId = consolidationId;
+        storage.collectGarbage(collectedId, 1);
+      }
+      referenceCount += listBlobObjects().size();
+      assertThat(verifiedNames).containsAll(listBlobObjects());
+      assertThat(ReferenceVerifier.findMissingObject(store, listBlobObjects())).isEmpty();
+      assertThat(ReferenceVerifier.findMissingObject(store, listUnverifiedNames())).isEmpty();
+      if (random.nextInt(3) == 0) {
+        verifiedNames.addAll(listUnverifiedNames());
+        verifyAndCommit();
+      }
+    }
+    assertThat(collectedId).isPositive();
+    assertThat(referenceCount).isPositive();
+  }
+
+  @Test
+  void needsNoUnverifiedObjectAfterAWriteToTheStore() throws IOException {
+    blobs.add(storage.createBlob(new byte[100]));
+    log.failsNextAppend = true;
+    writeCheckpoint();
+    assertThat(writer.getProgress().references())
+        .extracting(StoreReference::firstCheckpointId)
+        .containsExactly(checkpointId);
+
+    storeDown = true;
+    writeCheckpoint();
+
+    assertThat(writer.getProgress().references())
+        .extracting(StoreReference::firstCheckpointId)
+        .containsExactly(StoreReference.ANNOUNCED);
+  }
+
+  @Test
+  void ignoresALateWriteOfAnEarlierAttempt() throws IOException {
+    blobs.add(storage.createBlob(new byte[100]));
+    var lateObject = new CheckpointObject(checkpointId + 1, 0, createSnapshots());
+    startNextAttempt();
+    writeCheckpoint();
+
+    lateObject.storeObject(store, JOB_ID);
+
+    assertThat(listBlobObjects()).isEmpty();
+  }
+
+  @Test
+  void boundsTheRepetitionOfUnverifiedBlobsWithoutALeader() throws IOException {
+    startNextAttempt();
+    blobs.add(storage.createBlob(new byte[MAX_UNSTORED_BYTES / 2]));
+    long writtenBytes = 0;
+
+    for (int count = 0; count < 100; count++) {
+      writtenBytes += startWrite(false).join();
+    }
+
+    assertThat(writtenBytes).isLessThan(4 * MAX_UNSTORED_BYTES);
+  }
+
+  @Test
+  void failsAFallbackWriteWithAnUncheckedException() throws IOException {
+    log.failsNextAppend = true;
+    storeThrowsUnchecked = true;
+
+    assertThat(startWrite(false)).isCompletedExceptionally();
+  }
+
+  @Test
+  void failsTheWriteAfterAConsolidationWithAnUncheckedException() {
+    storeThrowsUnchecked = true;
+
+    assertThatThrownBy(
+            () -> {
+              var _ = startWrite(true);
+              var _ = startWrite(false);
+            })
+        .hasRootCauseMessage("injected");
+  }
+
+  private void openWriter() {
+    writer =
+        new CheckpointLogWriter(
+            storage,
+            log,
+            scheduler,
+            JOB_ID,
+            0,
+            new ReferenceTracker(
+                new ReferenceVerifier(store, JOB_ID, checkpointId, List.of()), JOB_ID),
+            new CheckpointLogWriter.Limits(MAX_UNSTORED_BYTES, FRAGMENT_BYTES));
+  }
+
+  /** Keeps the blobs, like a rollback in place. */
+  private void startNextAttempt() {
+    writer.closeLog();
+    openWriter();
+    checkpointId = CheckpointIds.getFirstId(CheckpointIds.getAttempt(checkpointId) + 1) - 1;
+  }
+
+  private CompletableFuture<Long> startWrite(boolean consolidates) throws IOException {
     List<TaskSnapshot> snapshots = createSnapshots();
     checkpointId++;
     var limits = new CheckpointOverflow.Limits(index -> index + 1, Long.MAX_VALUE, 1 << 20);
@@ -288,17 +412,36 @@ final class CheckpointLogWriterTest {
                 checkpointId,
                 snapshots,
                 storage.planOverflow(checkpointId, snapshots, limits),
-                false));
+                consolidates));
     scheduler.runActions();
-    assertThat(result).isCompleted();
+    return result;
+  }
+
+  private void writeCheckpoint() throws IOException {
+    assertThat(startWrite(false)).isCompleted();
   }
 
   private void commitCheckpoint() throws IOException {
     writeCheckpoint();
-    writer.handleVerification(
-        writer.getProgress().references().stream().map(StoreReference::objectName).toList());
+    verifyAndCommit();
+  }
+
+  private void verifyAndCommit() {
+    writer.handleVerification(listUnverifiedNames());
     writer.handleCommit(checkpointId);
     scheduler.runActions();
+  }
+
+  private List<String> listUnverifiedNames() {
+    return writer.getProgress().references().stream().map(StoreReference::objectName).toList();
+  }
+
+  private List<String> listBlobObjects() {
+    return blobs.stream()
+        .map(blob -> ((StoredBlob) blob).getLocation())
+        .filter(Objects::nonNull)
+        .map(location -> location.getObjectName(JOB_ID))
+        .toList();
   }
 
   private List<TaskSnapshot> createSnapshots() {

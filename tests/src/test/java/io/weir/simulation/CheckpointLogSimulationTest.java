@@ -74,6 +74,109 @@ final class CheckpointLogSimulationTest {
     finishJob();
   }
 
+  @SeededTest(seedCount = 8)
+  void continuesAfterARequestThatAnOutageOfTheStoreRefuses(long seed) {
+    startJobWithAmpleMemory(seed);
+    cluster.store.startErrors(Integer.MAX_VALUE, 1);
+
+    CompletableFuture<?> result =
+        switch ((int) (seed % 4)) {
+          case 0 -> callLeader(leader -> leader.stopJob("job"));
+          case 1 -> requestSinkReset();
+          default -> updateParameters(Map.of(RuntimeParameters.CONSOLIDATION_INTERVAL, "5"));
+        };
+
+    assertThat(result).isCompletedExceptionally();
+    checkRegionPublishesAllOutput();
+    assertThat(isRegionFenced()).isFalse();
+    cluster.store.startErrors(0, 1);
+    finishJob();
+  }
+
+  /** Draws whether the region is running or awaits a recovery, and whether it keeps the log. */
+  @SeededTest(seedCount = 8)
+  void readsTheLogWithThePasswordOfAnUpdate(long seed) {
+    startJob(seed);
+    cluster.checkpointLogs.password = "second";
+    if (seed % 2 == 1) {
+      restartWorkers();
+      queue.runUntil(3000, () -> false);
+      assertThat(getRegion().attempt()).isEqualTo(1);
+    }
+    boolean keepsLog = seed % 4 < 2;
+
+    CompletableFuture<?> result =
+        updateParameters(
+            Map.of(
+                SimulatedCheckpointLogs.PASSWORD_PARAMETER,
+                "second",
+                RuntimeParameters.CHECKPOINT_LOG,
+                keepsLog ? SimulatedLogTransport.NAME : "none",
+                RuntimeParameters.ALLOW_UNEQUAL_OFFSETS,
+                "true"));
+
+    assertThat(result).isCompleted();
+    finishJob();
+    assertThat(queue.runUntil(5000, () -> cluster.checkpointLogs.countTopics() == 0)).isTrue();
+  }
+
+  @SeededTest(seedCount = 4)
+  void continuesAfterARequestWithAnObsoletePassword(long seed) {
+    startJob(seed);
+    cluster.checkpointLogs.password = "second";
+
+    CompletableFuture<?> result =
+        seed % 2 == 0
+            ? callLeader(leader -> leader.stopJob("job"))
+            : updateParameters(Map.of(SimulatedCheckpointLogs.PASSWORD_PARAMETER, "third"));
+
+    assertThat(result.exceptionNow())
+        .hasMessageContainingAll("continues unchanged", "authentication failed")
+        .hasMessageNotContaining("third");
+    assertThat(isRegionFenced()).isFalse();
+    finishJob();
+  }
+
+  @SeededTest(seedCount = 2)
+  void acceptsAResetOfALostLogThatOnlyThePasswordOfAnUpdateReaches(long seed) {
+    startJob(seed);
+    cluster.checkpointLogs.password = "second";
+    cluster.checkpointLogs.loseRecords(Loss.DELETION);
+    restartWorkers();
+    queue.runUntil(3000, () -> false);
+
+    CompletableFuture<?> result =
+        updateParameters(
+            Map.of(
+                SimulatedCheckpointLogs.PASSWORD_PARAMETER,
+                "second",
+                RuntimeParameters.ALLOW_UNEQUAL_OFFSETS,
+                "true"));
+
+    assertThat(result.exceptionNow()).hasMessageContainingAll("does not exist", "reset-sink");
+    resetSinks();
+  }
+
+  @SeededTest(seedCount = 4)
+  void stopsARunningRegionWhoseLogWasJustDeleted(long seed) {
+    startJob(seed);
+    cluster.checkpointLogs.loseRecords(Loss.DELETION);
+
+    assertThat(callLeader(leader -> leader.stopJob("job"))).isCompleted();
+  }
+
+  @SeededTest(seedCount = 2)
+  void handsOverIfARequestNeedsALogThatOnlyTheLeaderLacks(long seed) {
+    startJob(seed);
+    String leaderId = cluster.raft.getLeaderId();
+    cluster.nodes.get(leaderId).reachesCheckpointLogs = false;
+
+    assertThat(callLeader(leader -> leader.stopJob("job"))).isCompletedExceptionally();
+
+    assertThat(queue.runUntil(10_000, () -> !leaderId.equals(cluster.raft.getLeaderId()))).isTrue();
+    finishJob();
+  }
+
   @SeededTest(seedCount = 2)
   void writesFewCheckpointsToTheStoreAndDeletesTheLogAtTheEnd(long seed) {
     startJob(seed);
@@ -207,12 +310,38 @@ final class CheckpointLogSimulationTest {
     finishJob();
   }
 
+  private CompletableFuture<?> updateParameters(Map<String, String> changes) {
+    return callLeader(
+        leader ->
+            leader.updateJob(
+                "job",
+                spec -> {
+                  var parameters = new TreeMap<>(spec.parameters());
+                  parameters.putAll(changes);
+                  return spec.withParameters(parameters);
+                }));
+  }
+
+  private CompletableFuture<?> requestSinkReset() {
+    var repair =
+        new Repair(0, Repair.Action.RESET_SINK, listSinkIds().getFirst(), null, null, null);
+    return callLeader(leader -> leader.repairJob("job", repair));
+  }
+
+  private boolean isRegionFenced() {
+    ReplicatedState state = cluster.coordinatorServices.get(cluster.raft.getLeaderId()).state();
+    return state.getRegion(getRegion().job().id()).fenced();
+  }
+
+  private List<String> listSinkIds() {
+    return getRegion().plan().vertices().stream()
+        .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
+        .map(JobPlan.Vertex::id)
+        .toList();
+  }
+
   private void resetSinks() {
-    List<String> sinkIds =
-        getRegion().plan().vertices().stream()
-            .filter(vertex -> vertex.kind() == JobPlan.VertexKind.SINK)
-            .map(JobPlan.Vertex::id)
-            .toList();
+    List<String> sinkIds = listSinkIds();
     var repair = new Repair(0, Repair.Action.RESET_SINK, sinkIds.getFirst(), null, null, null);
     var _ = cluster.callLeader(leader -> leader.repairJob("job", repair));
     cluster.acceptsLostCommits = true;

@@ -23,6 +23,8 @@ final class SimulatedCheckpointLogs {
     TRUNCATION_OF_THE_TAIL
   }
 
+  static final String PASSWORD_PARAMETER = "log.password";
+
   private final class Topic {
     final String logId = Integer.toString(++topicCount);
     final List<Map.Entry<String, byte[]>> records = new ArrayList<>();
@@ -41,6 +43,9 @@ final class SimulatedCheckpointLogs {
 
   /** Fails the next append, like a slow broker. The log answers all other calls. */
   boolean failsNextAppend;
+
+  /** Is checked when a client connects, so an open connection outlasts a change. */
+  String password = "";
 
   SimulatedCheckpointLogs(EventQueue queue, CommitHistory commits) {
     this.queue = queue;
@@ -103,15 +108,18 @@ final class SimulatedCheckpointLogs {
     return topics.size();
   }
 
-  CheckpointLog openLog(String regionId, SimulatedNode node) {
-    return new Client(regionId, node);
+  CheckpointLog openLog(String regionId, SimulatedNode node, Map<String, String> jobParameters) {
+    return new Client(regionId, node, jobParameters.getOrDefault(PASSWORD_PARAMETER, ""));
   }
 
   private final class Client implements CheckpointLog {
     private final String regionId;
     private final SimulatedNode node;
+    private final String clientPassword;
+    private boolean connected;
 
-    Client(String regionId, SimulatedNode node) {
+    Client(String regionId, SimulatedNode node, String clientPassword) {
+      this.clientPassword = clientPassword;
       this.node = node;
       this.regionId = regionId;
     }
@@ -194,7 +202,9 @@ final class SimulatedCheckpointLogs {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      connected = false;
+    }
 
     @Override
     public String toString() {
@@ -210,6 +220,10 @@ final class SimulatedCheckpointLogs {
     }
 
     private void injectError() throws IOException {
+      connected = connected || clientPassword.equals(password);
+      if (!connected) {
+        throw new IllegalStateException("authentication failed for " + clientPassword);
+      }
       if (!node.reachesCheckpointLogs
           || (queue.getMillis() < errorsUntilMillis && queue.random.nextInt(errorOdds) == 0)) {
         errorCount++;

@@ -56,7 +56,7 @@ final class SimulatedLogTransport implements LogTransportProvider, EdgeLog {
 
   @Override
   public CheckpointLog openCheckpointLog(String regionId, Map<String, String> jobParameters) {
-    return checkpointLogs.openLog(regionId, node);
+    return checkpointLogs.openLog(regionId, node, jobParameters);
   }
 
   @Override

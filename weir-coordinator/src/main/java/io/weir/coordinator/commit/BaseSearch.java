@@ -6,6 +6,7 @@ import io.weir.coordinator.state.RegionHistory;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Repair;
 import java.util.List;
 import java.util.Optional;
@@ -30,11 +31,13 @@ public final class BaseSearch {
   private final AtomicInteger lastStoredAttempt = new AtomicInteger();
   private long maxCheckpointId = Long.MAX_VALUE;
 
-  public BaseSearch(LeadershipPeriod period, JobStore store, Deployment fenced) {
+  /** For {@code update}, see {@link LogRecovery#withSettingsOf}. */
+  public BaseSearch(
+      LeadershipPeriod period, JobStore store, Deployment fenced, @Nullable JobSpec update) {
     this.period = period;
     this.store = store;
     this.fenced = fenced;
-    recovery = new LogRecovery(period, store, fenced);
+    recovery = new LogRecovery(period, store, fenced).withSettingsOf(update);
   }
 
   /** Searches the store and the checkpoint log. {@code listener} gets null for no checkpoint. */

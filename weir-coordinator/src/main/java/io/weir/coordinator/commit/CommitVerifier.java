@@ -74,12 +74,6 @@ public abstract sealed class CommitVerifier permits StoreVerifier, LogVerifier {
    */
   abstract long getMaxBaseId(long reportedId);
 
-  /**
-   * Returns false while a fence could end commits that continue without the store, which a recovery
-   * needs. {@code listener} then runs once the store has answered.
-   */
-  abstract boolean allowsFence(Runnable listener);
-
   /** Returns what the last successful check has found missing, or null. */
   final @Nullable String getEvidence() {
     return evidence;

@@ -1,5 +1,7 @@
 package io.weir.coordinator.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.store.ObjectContent;
 import io.weir.api.transport.CheckpointLog;
 import io.weir.coordinator.period.LeadershipPeriod;
@@ -10,8 +12,10 @@ import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.Repair;
+import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SecretMask;
 import io.weir.protocol.job.StoreLayout;
 import java.io.IOException;
@@ -19,9 +23,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,10 +52,41 @@ public final class LogRecovery {
 
   private final Deployment deployment;
 
+  /** Has the settings that are tried before those of {@code deployment}. */
+  private final @Nullable JobSpec updatedSpec;
+
   public LogRecovery(LeadershipPeriod period, JobStore store, Deployment deployment) {
+    this(period, store, deployment, null);
+  }
+
+  private LogRecovery(
+      LeadershipPeriod period,
+      JobStore store,
+      Deployment deployment,
+      @Nullable JobSpec updatedSpec) {
     this.period = period;
     this.store = store;
     this.deployment = deployment;
+    this.updatedSpec = updatedSpec;
+  }
+
+  /**
+   * Returns a recovery that first opens the log with the parameters of {@code update}, since the
+   * attempt's own password or address may be obsolete. A binding names the log's id, so no other
+   * log can take its place.
+   */
+  public LogRecovery withSettingsOf(@Nullable JobSpec update) {
+    JobSpec own = deployment.job();
+    if (update == null || !CheckpointLogs.isSelected(own)) {
+      return this;
+    }
+    var parameters = new TreeMap<>(update.parameters());
+    parameters.put(
+        RuntimeParameters.CHECKPOINT_LOG,
+        requireNonNull(own.parameters().get(RuntimeParameters.CHECKPOINT_LOG)));
+    return parameters.equals(own.parameters())
+        ? this
+        : new LogRecovery(period, store, deployment, own.withParameters(parameters));
   }
 
   /**
@@ -68,6 +105,17 @@ public final class LogRecovery {
                         Optional.ofNullable(
                             store.findBase(
                                 deployment, committedId, maxCheckpointId, attemptListener))));
+  }
+
+  /** Fails if {@link #findBase} needs a log that is unreachable or lost. */
+  CompletableFuture<?> checkLog() {
+    return period.callStore(
+        () ->
+            applyAction(
+                log -> {
+                  LogTail.checkLog(store.getObjectStore(), log, deployment);
+                  return true;
+                }));
   }
 
   /** Completes once the store has the durable {@code checkpoint}. */
@@ -153,6 +201,11 @@ public final class LogRecovery {
     return new JobError(maskSecrets(message), "", "", "", isLoss(failure));
   }
 
+  /** Names no repair, for an attempt whose workers still have its state. */
+  String describeCause(Throwable failure) {
+    return maskSecrets(String.valueOf(unwrapFailure(failure).getMessage()));
+  }
+
   private String describeReset(String nameOrId) {
     return listSinkResets().stream()
         .findFirst()
@@ -195,8 +248,32 @@ public final class LogRecovery {
         .whenComplete((_, _) -> permit.releasePermit());
   }
 
+  /** If both settings fail, it reports a loss in preference to an error, which allows a repair. */
   private <T> T applyAction(LogAction<T> action) throws IOException {
-    try (CheckpointLog log = store.openLog(deployment.job())) {
+    if (updatedSpec == null) {
+      return applyAction(action, deployment.job());
+    }
+    try {
+      return applyAction(action, updatedSpec);
+    } catch (IOException | RuntimeException updatedFailure) {
+      try {
+        return applyAction(action, deployment.job());
+      } catch (IOException | RuntimeException ownFailure) {
+        if (isLoss(ownFailure)) {
+          throw ownFailure;
+        }
+        if (updatedFailure instanceof LogTail.LostException) {
+          throw new LogTail.LostException(
+              "%s under the settings of the last update, and the job's own fail with: %s"
+                  .formatted(updatedFailure.getMessage(), ownFailure.getMessage()));
+        }
+        throw updatedFailure;
+      }
+    }
+  }
+
+  private <T> T applyAction(LogAction<T> action, JobSpec spec) throws IOException {
+    try (CheckpointLog log = store.openLog(spec)) {
       return action.applyTo(log);
     }
   }
@@ -224,7 +301,8 @@ public final class LogRecovery {
   }
 
   private String maskSecrets(String text) {
-    return new SecretMask(deployment.job().parameters()).maskText(text);
+    String masked = new SecretMask(deployment.job().parameters()).maskText(text);
+    return updatedSpec == null ? masked : new SecretMask(updatedSpec.parameters()).maskText(masked);
   }
 
   private static Throwable unwrapFailure(Throwable failure) {

@@ -2,7 +2,6 @@ package io.weir.coordinator.commit;
 
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.JobStore;
-import io.weir.protocol.control.StoreProbe;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.LogBinding;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class LogVerifier extends CommitVerifier {
   private static final long ERROR_RETRY_MILLIS = 100;
   private static final long LOG_RETRY_MILLIS = 1000;
-  private static final long PROBE_LIFETIME_MILLIS = 50;
-  private static final String PROBE_ID = "leader";
 
   private final Set<String> foundNames = new HashSet<>();
   private List<StoreReference> references = List.of();
@@ -33,8 +30,6 @@ final class LogVerifier extends CommitVerifier {
   /** Repeats the last call, whose proposal waits for the check in progress. */
   private @Nullable Runnable deferredCall;
 
-  private boolean probing;
-  private long probeExpiryMillis = Long.MIN_VALUE;
   private long nextLogCheckMillis = Long.MIN_VALUE;
   private String reachedLogId = LogBinding.NO_LOG;
 
@@ -86,29 +81,6 @@ final class LogVerifier extends CommitVerifier {
     return getEvidence() == null || firstId == StoreReference.ANNOUNCED || proposedId < reportedId
         ? Long.MAX_VALUE
         : Math.max(reportedId, firstId - 1);
-  }
-
-  @Override
-  boolean allowsFence(Runnable listener) {
-    if (period.getMillis() < probeExpiryMillis) {
-      return true;
-    }
-    if (!probing) {
-      probing = true;
-      var _ =
-          period
-              .callStore(() -> StoreProbe.writeProbe(store.getObjectStore(), PROBE_ID))
-              .whenCompleteAsync(
-                  (_, failure) -> {
-                    probing = false;
-                    if (failure == null) {
-                      probeExpiryMillis = period.getMillis() + PROBE_LIFETIME_MILLIS;
-                      listener.run();
-                    }
-                  },
-                  period);
-    }
-    return false;
   }
 
   /** Returns the first checkpoint that needs an object which the leader has not found. */

@@ -138,11 +138,6 @@ public final class RootSession {
     }
   }
 
-  /** See {@link CommitVerifier#allowsFence}. */
-  public boolean allowsFence(Runnable listener) {
-    return verifier.allowsFence(listener);
-  }
-
   /** Runs {@code listener} once the attempt can commit no further checkpoint. */
   public void fenceAttempt(Runnable listener) {
     sendToRoot(new ControlMessage.Suspend(record.getRegionId(), record.deployment().attempt()));

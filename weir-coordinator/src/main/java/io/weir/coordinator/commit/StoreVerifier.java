@@ -53,11 +53,6 @@ final class StoreVerifier extends CommitVerifier {
     return getEvidence() == null ? Long.MAX_VALUE : reportedId;
   }
 
-  @Override
-  boolean allowsFence(Runnable listener) {
-    return true;
-  }
-
   /** After a gap or a mismatch, a checkpoint can refer to objects that only the copy has. */
   private Optional<String> findMissingObject(long firstId, long lastId, boolean suspected)
       throws IOException {

@@ -6,13 +6,13 @@ import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.CheckpointLogs;
-import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /**
  * Finds out whether this replica reaches the checkpoint logs that recoveries wait for. All calls
@@ -23,14 +23,22 @@ public final class LogProber {
   private final ReplicatedState state;
   private final JobStore store;
   private final Executor mailbox;
+  private final Predicate<String> awaitsLog;
   private final Set<String> probingIds = new HashSet<>();
   private final Set<String> unreachableIds = new HashSet<>();
 
-  public LogProber(Scheduler scheduler, ReplicatedState state, JobStore store, Executor mailbox) {
+  /** {@code awaitsLog} accepts the id of a region whose fence waits for its log. */
+  public LogProber(
+      Scheduler scheduler,
+      ReplicatedState state,
+      JobStore store,
+      Executor mailbox,
+      Predicate<String> awaitsLog) {
     this.scheduler = scheduler;
     this.state = state;
     this.store = store;
     this.mailbox = mailbox;
+    this.awaitsLog = awaitsLog;
   }
 
   /** Probes the log of each recovering region, and returns those whose last probe has failed. */
@@ -43,12 +51,10 @@ public final class LogProber {
 
   private List<JobSpec> listRecoveringRegions() {
     return state.listRegions().stream()
-        .filter(ReplicatedState.Region::fenced)
-        .map(ReplicatedState.Region::record)
-        .filter(record -> record.state() == RegionRecord.State.RUNNING)
-        .map(RegionRecord::deployment)
-        .filter(CheckpointLogs::isUsed)
-        .map(Deployment::job)
+        .filter(region -> region.record().state() == RegionRecord.State.RUNNING)
+        .filter(region -> CheckpointLogs.isUsed(region.record().deployment()))
+        .filter(region -> region.fenced() || awaitsLog.test(region.record().getRegionId()))
+        .map(region -> region.record().deployment().job())
         .toList();
   }
 

@@ -29,7 +29,8 @@ public final class StateCleaner {
   void deleteUnusedLog(Deployment previous, Deployment next) {
     if (CheckpointLogs.isSelected(previous.job()) && !CheckpointLogs.isSelected(next.job())) {
       // Only the current leader may delete it, since a later one can turn the log on again.
-      var _ = period.confirmPeriod().thenRun(new LogRecovery(period, store, previous)::deleteLog);
+      var recovery = new LogRecovery(period, store, previous).withSettingsOf(next.job());
+      var _ = period.confirmPeriod().thenRun(recovery::deleteLog);
     }
   }
 

@@ -54,7 +54,12 @@ public final class Coordinator {
     workers = new WorkerTable(services.scheduler(), services.network().getLocalAddress().release());
     links = new WorkerLinks(services.network());
     var logProber =
-        new LogProber(services.scheduler(), services.state(), services.store(), mailbox);
+        new LogProber(
+            services.scheduler(),
+            services.state(),
+            services.store(),
+            mailbox,
+            regionId -> leader != null && leader.awaitsCheckpointLog(regionId));
     handover =
         new LeaderHandover(
             services.scheduler(),

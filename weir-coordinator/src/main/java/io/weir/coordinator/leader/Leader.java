@@ -125,6 +125,12 @@ public final class Leader {
     return jobs.listJobs().stream().map(JobSupervisor::createView).toList();
   }
 
+  /** See {@link RegionSupervisor#awaitsCheckpointLog}. */
+  boolean awaitsCheckpointLog(String regionId) {
+    return jobs.findRegion(regionId) instanceof RegionSupervisor region
+        && region.awaitsCheckpointLog();
+  }
+
   public List<NodeAddress> listWorkers() {
     return workers.listAvailableAddresses();
   }

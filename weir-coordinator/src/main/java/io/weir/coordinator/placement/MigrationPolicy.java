@@ -144,6 +144,11 @@ public final class MigrationPolicy {
                 && canUseMoreWorkers(workers.listTrusted(REBALANCE_MILLIS))));
   }
 
+  /** Makes the next {@link #needsRebalancing} check the workers, however recent its last check. */
+  public void expirePoolCheck() {
+    nextPoolCheckMillis = Math.min(nextPoolCheckMillis, startMillis + REBALANCE_MILLIS);
+  }
+
   /** Returns true if a coming rebalancing can add a worker. */
   public boolean hasJoiningWorker() {
     return !RegionPlacer.isSmall(deployment) && canUseMoreWorkers(workers.listAvailable());

@@ -1,6 +1,7 @@
 package io.weir.coordinator.region;
 
 import io.weir.api.io.Backoff;
+import io.weir.coordinator.commit.RecoveryProbe;
 import io.weir.coordinator.commit.RootSession;
 import io.weir.coordinator.health.CommitProgress;
 import io.weir.coordinator.health.LossDetector;
@@ -30,6 +31,7 @@ final class Attempt {
   private final MoveController moves;
   private final Deployer deployer;
   private final RootSession root;
+  private final RecoveryProbe recoveryProbe;
 
   private int failedTransitionCount;
 
@@ -41,7 +43,8 @@ final class Attempt {
       MigrationPolicy migration,
       MoveController moves,
       Deployer deployer,
-      RootSession root) {
+      RootSession root,
+      RecoveryProbe recoveryProbe) {
     this.workers = workers;
     this.placer = placer;
     this.planning = planning;
@@ -50,6 +53,7 @@ final class Attempt {
     this.moves = moves;
     this.deployer = deployer;
     this.root = root;
+    this.recoveryProbe = recoveryProbe;
     losses = new LossDetector(workers, deployment, RegionPlacer.isSmall(deployment));
   }
 
@@ -71,6 +75,10 @@ final class Attempt {
 
   RootSession getRoot() {
     return root;
+  }
+
+  RecoveryProbe getRecoveryProbe() {
+    return recoveryProbe;
   }
 
   long getAgeMillis() {

@@ -6,6 +6,7 @@ import io.weir.coordinator.commit.CommitLog;
 import io.weir.coordinator.commit.CommitVerifier;
 import io.weir.coordinator.commit.HaltState;
 import io.weir.coordinator.commit.PinWriter;
+import io.weir.coordinator.commit.RecoveryProbe;
 import io.weir.coordinator.commit.RootSession;
 import io.weir.coordinator.health.CommitProgress;
 import io.weir.coordinator.health.WorkerDraining;
@@ -19,6 +20,8 @@ import io.weir.coordinator.planning.JobPlanning;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.JobSpec;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the components of a region's supervisor, each with only the collaborators it uses. */
 public final class ComponentFactory {
@@ -73,10 +76,11 @@ public final class ComponentFactory {
         new MigrationPolicy(workers, links, placer, draining, deployment),
         new MoveController(workers, placer, preparer, standbys, deployment),
         new Deployer(workers, links, deployment),
-        new RootSession(commitLog, links, verifier, group, halts, progress, record));
+        new RootSession(commitLog, links, verifier, group, halts, progress, record),
+        new RecoveryProbe(period, store, deployment));
   }
 
-  BaseSearch createBaseSearch(Deployment deployment) {
-    return new BaseSearch(period, store, deployment);
+  BaseSearch createBaseSearch(Deployment deployment, @Nullable JobSpec update) {
+    return new BaseSearch(period, store, deployment, update);
   }
 }

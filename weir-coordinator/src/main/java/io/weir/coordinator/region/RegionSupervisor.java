@@ -25,6 +25,7 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.RegionRole;
 import io.weir.protocol.net.NodeAddress;
@@ -61,6 +62,11 @@ public final class RegionSupervisor {
   private RestartBackoff backoff = new RestartBackoff();
   private @Nullable BaseSearch lastSearch;
   private int updateCount;
+
+  /**
+   * That of the attempt's last update. It may have the only valid settings of the checkpoint log.
+   */
+  private @Nullable JobSpec updatedSpec;
 
   public RegionSupervisor(
       LeadershipPeriod period,
@@ -203,7 +209,10 @@ public final class RegionSupervisor {
       return;
     }
     // The end of a request runs the job's listeners, which can change the state.
-    if (halts.hasRequest() && halts.advanceRequest(observeRegion()) && job.allowsTransition()) {
+    if (halts.hasRequest()
+        && halts.advanceRequest(observeRegion())
+        && job.allowsTransition()
+        && allowsRequestedFence()) {
       backoff = new RestartBackoff();
       replaceAttempt(state instanceof Stopped);
     } else if (state instanceof Running || state instanceof AwaitingRestart) {
@@ -216,6 +225,10 @@ public final class RegionSupervisor {
     if (state instanceof AwaitingRestart awaiting) {
       enterState(new AwaitingRestart(awaiting.failure(), period.getMillis()));
     }
+    if (request instanceof HaltRequest.Update(RegionChange change)) {
+      updatedSpec = change.spec();
+    }
+    attempt.getRecoveryProbe().startRequest();
     return halts.startRequest(request, record.deployment().plan(), isStalled());
   }
 
@@ -271,6 +284,11 @@ public final class RegionSupervisor {
     return attempt.getMoves().findPreparedPlacement(change);
   }
 
+  /** Returns true if a fence has recently waited for a checkpoint log that the leader lacks. */
+  public boolean awaitsCheckpointLog() {
+    return attempt.getRecoveryProbe().hasLogFailure();
+  }
+
   public boolean isBeingUpdated() {
     return updateCount > 0;
   }
@@ -321,6 +339,7 @@ public final class RegionSupervisor {
 
   private void activateRecord(RegionRecord next) {
     record = next;
+    updatedSpec = halts.hasRequest() ? updatedSpec : null;
     attempt = components.createAttempt(next, job, halts, progress);
     if (next.state() == RegionRecord.State.RUNNING) {
       attempt.getDeployer().startDeployment();
@@ -359,10 +378,30 @@ public final class RegionSupervisor {
     }
   }
 
-  /** An attempt with a checkpoint log keeps its live workers while the store is down. */
+  /** An attempt with a checkpoint log keeps its live workers while it could not be recovered. */
   private boolean allowsFence() {
-    return commitLog.isFenced(record.getRegionId())
-        || attempt.getRoot().allowsFence(this::reconcileRegion);
+    return state instanceof Stopped
+        || commitLog.isFenced(record.getRegionId())
+        || attempt
+            .getRecoveryProbe()
+            .allowsFence(state instanceof Running, updatedSpec, this::repeatDecision);
+  }
+
+  /** Refuses the pending request if the fence stays impossible, so that the attempt continues. */
+  private boolean allowsRequestedFence() {
+    if (allowsFence()) {
+      return true;
+    }
+    if (attempt.getRecoveryProbe().findRefusal(attempt.isStoreDown()) instanceof String cause) {
+      halts.refuseRequest("continues unchanged, since " + cause);
+    }
+    return false;
+  }
+
+  /** A probe's result expires before the next periodic check would ask for the fence again. */
+  private void repeatDecision() {
+    attempt.getMigrationPolicy().expirePoolCheck();
+    reconcileRegion();
   }
 
   /** Ends the attempt, and continues as the pending request demands. */
@@ -387,7 +426,7 @@ public final class RegionSupervisor {
   /** Runs {@code listener} once the attempt is fenced. */
   private void startTransition(Consumer<BaseSearch> listener) {
     enterState(new Fencing(state.getLastSettled()));
-    BaseSearch search = components.createBaseSearch(record.deployment());
+    BaseSearch search = components.createBaseSearch(record.deployment(), updatedSpec);
     lastSearch = search;
     attempt.getRoot().fenceAttempt(() -> listener.accept(search));
   }

@@ -57,6 +57,15 @@ public final class LogTail {
     return tail.selectObjects();
   }
 
+  /** Throws if {@link #readNewest} needs a log that is unreachable or lost. Reads no record. */
+  public static void checkLog(ObjectStore store, CheckpointLog log, Deployment deployment)
+      throws IOException {
+    Set<String> logIds = LogBinding.selectLogIds(LogBinding.listBindings(store, deployment));
+    if (!logIds.isEmpty()) {
+      var _ = fetchValidRange(log, logIds);
+    }
+  }
+
   /** Returns, by name, the objects that complete {@code checkpoint} in the store. */
   public static Map<String, byte[]> readCheckpoint(
       ObjectStore store,

@@ -32,6 +32,7 @@ import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsResponse;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
@@ -67,6 +68,9 @@ public final class KafkaCheckpointLog implements CheckpointLog {
   private Node leader = Node.noNode();
   private long minAppendOffset;
 
+  /** The most connections that appends have used, or 0 unless {@link #ensureLog} was called. */
+  private int appendConnectionCount;
+
   public KafkaCheckpointLog(ClientSettings settings, String regionId) {
     this.settings = settings;
     topic = getTopicName(regionId);
@@ -80,16 +84,8 @@ public final class KafkaCheckpointLog implements CheckpointLog {
   @Override
   public Range ensureLog() throws IOException {
     close(); // An append that has timed out may still occupy the connection.
-    var replicated = new HashMap<>(TOPIC_CONFIGURATION);
-    replicated.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "2");
-    try {
-      getClient().ensureTopic(topic, 1, REPLICA_COUNT, replicated);
-    } catch (IllegalStateException exception) {
-      if (!(exception.getCause() instanceof InvalidReplicationFactorException)) {
-        throw exception;
-      }
-      getClient().ensureTopic(topic, 1, -1, TOPIC_CONFIGURATION);
-    }
+    ensureTopic(REPLICA_COUNT);
+    appendConnectionCount = Math.max(1, appendConnectionCount);
     Range range = fetchRange().orElseThrow(() -> new IOException(this + " does not exist"));
     minAppendOffset = range.endOffset();
     return range;
@@ -103,6 +99,7 @@ public final class KafkaCheckpointLog implements CheckpointLog {
     }
     TopicDefinition definition = TopicDefinition.fetchDefinition(getClient(), topic);
     leader = definition.leaders().getFirst();
+    openAppendConnections();
     Uuid topicId = definition.layout().topicId();
     return Optional.of(
         new Range(
@@ -205,9 +202,34 @@ public final class KafkaCheckpointLog implements CheckpointLog {
     return "topic " + topic;
   }
 
+  /** Takes fewer replicas only for a lack of brokers, since a cluster's default is often one. */
+  private void ensureTopic(int replicaCount) throws IOException {
+    var configuration = new HashMap<>(TOPIC_CONFIGURATION);
+    configuration.put(
+        TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(Math.min(2, replicaCount)));
+    try {
+      getClient().ensureTopic(topic, 1, replicaCount, configuration);
+    } catch (IllegalStateException exception) {
+      if (replicaCount == 1
+          || !(exception.getCause() instanceof InvalidReplicationFactorException)) {
+        throw exception;
+      }
+      ensureTopic(replicaCount - 1);
+    }
+  }
+
+  /** A handshake with TLS and SASL can take longer than the timeout of an append. */
+  private void openAppendConnections() throws IOException {
+    for (int index = 0; index < appendConnectionCount; index++) {
+      getClient().startParallelRequest(leader, index, new ApiVersionsRequest.Builder(), _ -> {});
+    }
+    getClient().awaitResponses();
+  }
+
   /** Occupies the lowest free index of {@code busyConnections} until the append is confirmed. */
   private void startAppend(Map.Entry<String, byte[]> object, BitSet busyConnections) {
     int connectionIndex = busyConnections.nextClearBit(0);
+    appendConnectionCount = Math.max(appendConnectionCount, connectionIndex + 1);
     long minOffset = minAppendOffset;
     ByteBuffer batch = createBatch(object.getKey(), object.getValue());
     busyConnections.set(connectionIndex);

@@ -177,6 +177,28 @@ final class CheckpointLogSimulationTest {
     finishJob();
   }
 
+  @SeededTest(seedCount = 1)
+  void spreadsAWideRegionOverWorkersThatJoin(long seed) {
+    createCluster(seed);
+    ((RegionJob) cluster.job).maxRegionParallelism = 9;
+    cluster.workerIds.stream().skip(1).forEach(id -> cluster.restartNode(id, 600_000));
+    queue.runUntil(5000, () -> false);
+    // The bounded job would end before a rebalancing.
+    cluster.sinkOutageUntilMillis = Long.MAX_VALUE;
+    var parameters = Map.of(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    var spec = new JobSpec("", 0, "job", "", parameters, List.of(), 9);
+    assertThat(callLeader(leader -> leader.submitJob(spec))).isCompleted();
+    assertThat(getRegion().placement().workers()).hasSize(1);
+
+    cluster.addWorker();
+
+    assertThat(queue.runUntil(20_000, () -> getRegion().placement().workers().size() == 2))
+        .as(cluster::describeProgress)
+        .isTrue();
+    cluster.sinkOutageUntilMillis = 0;
+    finishJob();
+  }
+
   @SeededTest(seedCount = 2)
   void writesFewCheckpointsToTheStoreAndDeletesTheLogAtTheEnd(long seed) {
     startJob(seed);

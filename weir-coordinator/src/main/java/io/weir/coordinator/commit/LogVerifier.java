@@ -6,9 +6,13 @@ import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.LogBinding;
 import io.weir.protocol.job.StoreReference;
+import io.weir.state.checkpoint.CheckpointReferences;
 import io.weir.state.checkpoint.ReferenceVerifier;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,9 @@ final class LogVerifier extends CommitVerifier {
 
   /** The checkpoint of the proposal that has the {@code references}. */
   private long proposedId;
+
+  /** The last result of {@link #findIntactCheckpoint}. */
+  private volatile long intactId;
 
   /** Repeats the last call, whose proposal waits for the check in progress. */
   private @Nullable Runnable deferredCall;
@@ -78,7 +85,9 @@ final class LogVerifier extends CommitVerifier {
     long firstId = findFirstUnverifiedId();
     // The collector may have deleted the objects of a delayed proposal, which is no mismatch. A
     // limit would then discard the commits of an earlier leader that only the checkpoint log has.
-    return getEvidence() == null || firstId == StoreReference.ANNOUNCED || proposedId < reportedId
+    return getEvidence() == null
+            || firstId == StoreReference.ANNOUNCED
+            || proposedId < Math.max(reportedId, intactId)
         ? Long.MAX_VALUE
         : Math.max(reportedId, firstId - 1);
   }
@@ -100,10 +109,16 @@ final class LogVerifier extends CommitVerifier {
   }
 
   private void checkStore(List<String> names, Runnable listener) {
+    long laterId = proposedId + 1;
     startCheck(
-        () ->
-            ReferenceVerifier.findMissingObject(store.getObjectStore(), names)
-                .map(LogVerifier::describeMissing),
+        () -> {
+          Optional<String> missingName =
+              ReferenceVerifier.findMissingObject(store.getObjectStore(), names);
+          if (missingName.isPresent()) {
+            intactId = findIntactCheckpoint(laterId);
+          }
+          return missingName.map(LogVerifier::describeMissing);
+        },
         verified -> {
           if (verified) {
             foundNames.addAll(names);
@@ -115,6 +130,31 @@ final class LogVerifier extends CommitVerifier {
             deferred.run();
           }
         });
+  }
+
+  /**
+   * Returns the store's newest checkpoint from {@code firstId} on if the store has all that it
+   * refers to, and otherwise 0. The collector deletes only what precedes such a checkpoint. Blocks.
+   */
+  private long findIntactCheckpoint(long firstId) throws IOException {
+    long storedId = store.findDurableCheckpoint(deployment, firstId);
+    if (storedId == 0) {
+      return 0;
+    }
+    try {
+      Set<String> names =
+          new CheckpointReferences(
+                  store.getObjectStore(),
+                  deployment.job().id(),
+                  storedId,
+                  deployment.placement().countObjects())
+              .listRequiredNames();
+      return ReferenceVerifier.findMissingObject(store.getObjectStore(), names).isEmpty()
+          ? storedId
+          : 0;
+    } catch (NoSuchFileException _) {
+      return 0;
+    }
   }
 
   private static String describeMissing(String objectName) {

@@ -107,4 +107,25 @@ Seed 1020940 broke P6. A coordinator woke from a pause, won an election, and han
 During such a mismatch, a recovery starts from no later checkpoint than the last known commit. That was 83, since the previous leader had confirmed 84 to 89 without an entry in the replicated log. The root was silent, so no later proposal ended the mismatch.
 
 A proposal before the reported checkpoint now sets no limit. That checkpoint is at least the store's newest at the adoption, and the collector runs only at checkpoints that the store has, so it has deleted no object that a later proposal needs.
-A region without a log was not affected: the store has all its commits. Not examined: a delayed proposal of exactly that checkpoint which also announces an object that has been collected.
+A region without a log was not affected: the store has all its commits.
+
+A proposal of exactly that checkpoint announces nothing that was collected. The collector runs at a consolidated checkpoint `c` that is no later. A proposal from `c` on announces only a binding, which the collector ignores, an object from `c` on, and state files that are newer than `c` or that `c` announces too.
+`CheckpointLogWriterTest` asserts this for checkpoint objects after every collection.
+
+The argument does assume that `c` was complete at the adoption. A deposed leader still answers a repeated proposal with its verifications, and its last confirmation can arrive late, so the collector can run at a consolidation that completed afterwards. That was found by reading, and no cluster or seed has shown it.
+The verifier no longer rests on the assumption: when it misses an object, it looks for a later checkpoint that the store has with all its references, and then sets no limit. `LogVerifierTest` shows the limit without that.
+
+## Objects that are written before their verification
+
+An attempt's first checkpoints and the fallbacks after a failed append [did not follow "announce, verify, use"](bugs/unverified-object-stops-logged-region.md). The options were compared by reasoning, and only the last was built.
+
+| option | finding |
+| --- | --- |
+| Only consolidations give blobs their locations. | While the log is down, each blob would be written up to 32 times. |
+| Every stored object waits for its verification. | The waiting objects hold their blobs, without a bound if only the leader lacks the store. |
+| **One object waits, and a consolidation replaces it.** | Chosen. The collector would delete an object before the consolidation, so that one must give no location afterwards. |
+
+Without a leader nothing is verified, so the repeated bytes count towards the limit of uncommitted appends, beyond which a write gives its locations at once.
+An attempt's first object used to override the locations from a late write of an earlier attempt. It no longer gives any at once, so the blobs now ignore such writes.
+
+Not solved: a worker that finds the log unreachable withdraws its binding, so that a recovery can do without the log. If the store fails before the next binding is verified, the region waits for it, even once the log is back. The withdrawal may have taken effect, and a recovery would then miss the later appends.

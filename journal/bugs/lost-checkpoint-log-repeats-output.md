@@ -17,6 +17,10 @@ The store, the input, the coordinators' committed id and the sink's progress are
 | Keep a copy on the worker's disk. | The worker's machine is what a recovery must do without. |
 | Write each checkpoint to a second durable system before its output. | That is `weir.checkpoint-log=none`, the default. |
 
+**An attempt in code.** [`second-checkpoint-copy.patch`](../../experiments/README.md) lets each append also wait for a PUT, ignores that PUT's failure, and recovers from the store if the log is lost.
+On real processes with a healthy store, it published 270 of 270 alerts once each (one run). With the store down for 2 s before the loss, 5 of 20 simulator seeds still stopped; the simulator lets failed PUTs take effect, which probably saved the others.
+It was not adopted. The case with an outage remains, and every alert waits for the store again: [179 ms instead of 55 ms](../checkpoint-log.md#measurements) at p50 in an earlier measurement of the two writes, which is what the log exists to avoid.
+
 So Weir stops, publishes nothing more, and names the repair and its effect. It repeats output only after an operator's command, and loses none.
 
-**Test.** `CheckpointLogSimulationTest.stopsAtALostLogUntilItsSinksAreReset` checks the stop. The log's durability is [an assumption](../../docs/guarantees.md#assumptions).
+**Test.** `CheckpointLogSimulationTest.stopsAtALostLogUntilItsSinksAreReset` checks the stop, and `recoversFromALogThatIsLostWithItsWorkersInAnOutageOfTheStore` is the expected failure. The log's durability is [an assumption](../../docs/guarantees.md#assumptions).

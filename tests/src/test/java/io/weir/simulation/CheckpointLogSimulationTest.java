@@ -177,10 +177,10 @@ final class CheckpointLogSimulationTest {
     finishJob();
   }
 
-  @SeededTest(seedCount = 1)
+  @SeededTest(seedCount = 4)
   void spreadsAWideRegionOverWorkersThatJoin(long seed) {
     createCluster(seed);
-    ((RegionJob) cluster.job).maxRegionParallelism = 9;
+    ((RegionJob) cluster.job).widenFirstRegion(9);
     cluster.workerIds.stream().skip(1).forEach(id -> cluster.restartNode(id, 600_000));
     queue.runUntil(5000, () -> false);
     // The bounded job would end before a rebalancing.

@@ -103,6 +103,12 @@ final class RegionJob extends CheckedJob {
     return this;
   }
 
+  /** Adds the windows to the first release's region, whose tasks no partition count then limits. */
+  void widenFirstRegion(int parallelism) {
+    releases.getFirst().regionIndexes().set(SINK_IDS.indexOf("windows"), 0);
+    maxRegionParallelism = parallelism;
+  }
+
   /** Returns a job in which the copies of a source can have different times at equal offsets. */
   static RegionJob createWithDelayedCounts(
       EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector sinkFaults) {

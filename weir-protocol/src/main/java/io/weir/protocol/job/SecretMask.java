@@ -2,10 +2,11 @@ package io.weir.protocol.job;
 
 import io.weir.api.SecretReferences;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -103,14 +104,15 @@ public final class SecretMask {
 
   /** Returns the parameters, sorted by name. */
   public Map<String, String> maskParameters() {
-    return maskValues(parameters, PARAMETER_SECRETS);
+    return maskValues(
+        parameters, value -> maskCharacters(value, findSecrets(value, PARAMETER_SECRETS)));
   }
 
   /**
    * Masks as the releases did whose stored code digests cover masked values. It must not change.
    */
   static Map<String, String> maskForDigest(Map<String, String> parameters) {
-    return maskValues(parameters, DIGEST_SECRETS);
+    return maskValues(parameters, SecretMask::maskDigestSecrets);
   }
 
   /**
@@ -118,16 +120,18 @@ public final class SecretMask {
    * in URLs and settings.
    */
   public String maskText(String text) {
-    String masked = text;
-    // Longest first, so that a secret that contains another is masked whole.
-    for (String secret :
-        Stream.concat(secrets.stream(), SecretReferences.listResolvedValues().stream())
-            .filter(each -> each.length() >= MIN_SEARCHED_LENGTH)
-            .sorted(Comparator.comparingInt(String::length).reversed())
-            .toList()) {
-      masked = masked.replace(secret, MASK);
-    }
-    return maskEmbeddedSecrets(masked, TEXT_SECRETS);
+    BitSet secretIndexes = findSecrets(text, TEXT_SECRETS);
+    Stream.concat(secrets.stream(), SecretReferences.listResolvedValues().stream())
+        .filter(secret -> secret.length() >= MIN_SEARCHED_LENGTH)
+        .forEach(
+            secret -> {
+              for (int start = text.indexOf(secret);
+                  start >= 0;
+                  start = text.indexOf(secret, start + secret.length())) {
+                secretIndexes.set(start, start + secret.length());
+              }
+            });
+    return maskCharacters(text, secretIndexes);
   }
 
   /** Also truncates the texts. That must follow the masking, which finds only whole secrets. */
@@ -146,19 +150,38 @@ public final class SecretMask {
   }
 
   private static Map<String, String> maskValues(
-      Map<String, String> parameters, List<Pattern> patterns) {
+      Map<String, String> parameters, UnaryOperator<String> maskValue) {
     var masked = new TreeMap<String, String>();
     parameters.forEach(
         (name, value) ->
-            masked.put(
-                name,
-                SECRET_NAME.matcher(name).find() ? MASK : maskEmbeddedSecrets(value, patterns)));
+            masked.put(name, SECRET_NAME.matcher(name).find() ? MASK : maskValue.apply(value)));
     return masked;
   }
 
-  private static String maskEmbeddedSecrets(String text, List<Pattern> patterns) {
+  /**
+   * Each pattern searches the unmasked text, since a match can cover the name of another secret.
+   */
+  private static BitSet findSecrets(String text, List<Pattern> patterns) {
+    var indexes = new BitSet();
+    patterns.stream()
+        .flatMap(pattern -> pattern.matcher(text).results())
+        .forEach(match -> indexes.set(match.start(findGroup(match)), match.end(findGroup(match))));
+    return indexes;
+  }
+
+  private static String maskCharacters(String text, BitSet indexes) {
+    var masked = new StringBuilder();
+    int end = 0;
+    for (int start = indexes.nextSetBit(0); start >= 0; start = indexes.nextSetBit(end)) {
+      masked.append(text, end, start).append(MASK);
+      end = indexes.nextClearBit(start);
+    }
+    return masked.append(text, end, text.length()).toString();
+  }
+
+  private static String maskDigestSecrets(String text) {
     String masked = text;
-    for (Pattern pattern : patterns) {
+    for (Pattern pattern : DIGEST_SECRETS) {
       String input = masked;
       masked =
           pattern

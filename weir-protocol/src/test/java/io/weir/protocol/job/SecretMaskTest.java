@@ -2,6 +2,7 @@ package io.weir.protocol.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,33 @@ class SecretMaskTest {
       })
   void keepsAddressesWithoutPassword(String value) {
     assertThat(new SecretMask(Map.of("target", value)).maskParameters()).containsValue(value);
+  }
+
+  /** One pattern's match can end inside the secret of another. */
+  @Test
+  void masksAllOfSeveralSecretsInOneValue() {
+    List<String> templates =
+        List.of(
+            "mongodb://user:%s@database/grid?keyPassword=%s",
+            "url=\"http://host:8081\" password=\"%s\" token=\"%s\"",
+            "{\"url\":\"http://host:8081\",\"password\":\"%s\",\"secret\":\"%s\"}",
+            "jdbc:sqlserver://host;app=a:b;password=%s;keyStoreSecret=%s");
+    var random = new Random(1);
+    for (int round = 0; round < 1000; round++) {
+      String value =
+          templates
+              .get(random.nextInt(templates.size()))
+              .formatted(
+                  "Qq" + "@/:a".charAt(random.nextInt(4)) + "Ww",
+                  "Xx" + "@/:a".charAt(random.nextInt(4)) + "Yy");
+      var mask = new SecretMask(Map.of("target", value));
+      assertThat(
+              List.of(
+                  mask.maskParameters().toString(),
+                  mask.maskText(value),
+                  new SecretMask(Map.of()).maskText(value)))
+          .allSatisfy(text -> assertThat(text).as(value).doesNotContain("Qq", "Ww", "Xx", "Yy"));
+    }
   }
 
   @Test

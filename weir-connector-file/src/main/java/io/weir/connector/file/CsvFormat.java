@@ -139,9 +139,7 @@ public final class CsvFormat<T extends Record> extends FileFormat<T> {
     var cellParser = new CellParser(resolveTimeFormats(), options.escapesFormulas);
     var parser = new CsvParser<>(Json.createDecoder(type, naming), header, cellParser, options);
     header.checkTitle(
-        head,
-        options.titleRowCount,
-        row -> parser.mayBeRecord(row) || parser.mayBeMalformedRecord(row));
+        head, options.titleRowCount, parser::mayBeRecord, parser::mayBeMalformedRecord);
     parser.checkFirstRow(head);
     return parser;
   }

@@ -69,14 +69,22 @@ record CsvHeader(
     throw mayFollow ? new EOFException(message) : new IOException(message);
   }
 
-  /** Throws if a row between the declared title and this header is a record. */
-  void checkTitle(Block head, int titleRowCount, Predicate<CsvRows.Row> isRecord)
+  /**
+   * Throws if a row between the declared title and this header is a record. A malformed one must
+   * have this header's delimiter, since any sentence with commas would be one at another.
+   */
+  void checkTitle(
+      Block head,
+      int titleRowCount,
+      Predicate<CsvRows.Row> isRecord,
+      Predicate<CsvRows.Row> isMalformedRecord)
       throws IOException {
     var above = new Block(head.array(), row.start(), true);
     int start = head.findLineStart(0, titleRowCount);
     for (char other : DELIMITERS) {
       for (CsvRows.Row title : CsvRows.splitBlock(above, start, other, MAX_ROW_COUNT).getRows()) {
-        if (!title.isBlank() && isRecord.test(title)) {
+        if (!title.isBlank()
+            && (isRecord.test(title) || (other == delimiter && isMalformedRecord.test(title)))) {
           throw new IOException(
               "the row %s above the header can be a record: move it below the header, or if it is a title, set withTitleRowCount(%d)"
                   .formatted(quoteRow(title), head.countLinesBefore(row.start())));

@@ -1,7 +1,9 @@
 package io.weir.connector.file;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +15,26 @@ import org.junit.jupiter.api.Test;
 /** A record above the header is never taken for a title. */
 class CsvTitleTest {
   record Reading(Instant time, String meter, double energy, boolean estimated) {}
+
+  @Test
+  void skipsATitleThatHasCellsOnlyAtAnotherDelimiter() throws IOException {
+    List<String> delimiters = List.of(",", ";", "\t", "|");
+    for (String delimiter : delimiters) {
+      for (String other : delimiters.stream().filter(each -> !each.equals(delimiter)).toList()) {
+        for (String title : List.of("Monday, January 4, 2027", "Oslo, Bergen, Turku, Umea")) {
+          String text =
+              title.replace(",", other) + "\ntime,meter,energy,estimated\n".replace(",", delimiter);
+          byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+
+          assertThat(
+                  FileFormat.ofCsv(Reading.class)
+                      .createParser(new Block(bytes, bytes.length, true))
+                      .getHeaderLength())
+              .isEqualTo(bytes.length);
+        }
+      }
+    }
+  }
 
   @Test
   void refusesARecordWithOneBadCellAboveTheHeader() {

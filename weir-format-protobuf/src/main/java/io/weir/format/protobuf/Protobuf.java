@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -101,20 +102,24 @@ public final class Protobuf {
 
   /**
    * A registry that normalizes a schema moves the entry types of its map fields, so only its own
-   * descriptor tells the indexes. One that returns only text can serve a type that follows none.
+   * descriptor tells the indexes. One that returns only text, or refuses the request, can serve a
+   * type that follows none.
    */
-  private static int[] findRegisteredIndexes(RegistrySchema registered, Descriptor type) {
-    try {
-      return getIndexes(parseFile(registered), type.getFullName());
-    } catch (UncheckedIOException exception) {
-      if (followsMapEntry(type)) {
-        throw new IllegalArgumentException(
-            "the indexes of messageType=%s, which follows a map field, are unknown: %s"
-                .formatted(type.getFullName(), exception.getMessage()),
-            exception);
+  private static int[] findRegisteredIndexes(Optional<RegistrySchema> registered, Descriptor type) {
+    String cause = "the registry refuses to return its schema with format=serialized";
+    if (registered.isPresent()) {
+      try {
+        return getIndexes(parseFile(registered.get()), type.getFullName());
+      } catch (UncheckedIOException exception) {
+        cause = String.valueOf(exception.getMessage());
       }
-      return getIndexes(type.getFile().toProto(), type.getFullName());
     }
+    if (followsMapEntry(type)) {
+      throw new IllegalArgumentException(
+          "the indexes of messageType=%s, which follows a map field, are unknown: %s"
+              .formatted(type.getFullName(), cause));
+    }
+    return getIndexes(type.getFile().toProto(), type.getFullName());
   }
 
   private static boolean followsMapEntry(Descriptor type) {

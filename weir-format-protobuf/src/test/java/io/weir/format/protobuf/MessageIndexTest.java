@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The indexes of a message name its type in the schema that the registry has. */
 final class MessageIndexTest {
@@ -41,13 +43,16 @@ final class MessageIndexTest {
   /** The registry fails while it is empty. */
   private volatile String registeredText = "";
 
+  private volatile boolean refusesReads;
+
   MessageIndexTest() throws IOException {
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
             String body = "{\"id\":1,\"schemaType\":\"PROTOBUF\",\"schema\":\"%s\"}";
-            exchange.sendResponseHeaders(registeredText.isEmpty() ? 503 : 200, 0);
+            boolean refused = refusesReads && exchange.getRequestMethod().equals("GET");
+            exchange.sendResponseHeaders(registeredText.isEmpty() ? 503 : refused ? 403 : 200, 0);
             exchange.getResponseBody().write(body.formatted(registeredText).getBytes(UTF_8));
           }
         });
@@ -90,8 +95,11 @@ final class MessageIndexTest {
     }
   }
 
-  @Test
-  void refusesATypeAfterAMapFieldIfTheRegistryReturnsText() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOnlyATypeAfterAMapFieldWithoutTheRegisteredDescriptor(boolean refusesReads)
+      throws Exception {
+    this.refusesReads = refusesReads;
     DescriptorProto entry =
         createType("TagsEntry", 0).toBuilder()
             .setOptions(MessageOptions.newBuilder().setMapEntry(true))

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ public final class RegistryEncoder<T> implements Encoder<T>, ServerIdProvider {
   private final String subject;
   private final RegistrySchema schema;
   private final Encoder<? super T> payloadEncoder;
-  private final @Nullable Function<RegistrySchema, byte[]> prefixFunction;
+  private final @Nullable Function<Optional<RegistrySchema>, byte[]> prefixFunction;
   private final String address;
   private final String prefixAddress;
 
@@ -44,14 +45,14 @@ public final class RegistryEncoder<T> implements Encoder<T>, ServerIdProvider {
    *
    * @param prefixName distinguishes the prefixes of one schema
    * @param prefixFunction takes the schema as the registry has it, which can differ from {@code
-   *     schema} after a normalization
+   *     schema} after a normalization, or none if the registry refuses to return it
    */
   public RegistryEncoder(
       SchemaRegistry registry,
       String subject,
       RegistrySchema schema,
       String prefixName,
-      @Nullable Function<RegistrySchema, byte[]> prefixFunction,
+      @Nullable Function<Optional<RegistrySchema>, byte[]> prefixFunction,
       Encoder<? super T> payloadEncoder) {
     this.registry = registry;
     this.subject = subject;
@@ -96,12 +97,21 @@ public final class RegistryEncoder<T> implements Encoder<T>, ServerIdProvider {
         : Map.of(address, id, prefixAddress, HexFormat.of().formatHex(current.prefix));
   }
 
+  /** A producer's credentials may permit no read. */
+  private Optional<RegistrySchema> fetchRegisteredSchema(int id) throws IOException {
+    try {
+      return Optional.of(registry.fetchSchema(id));
+    } catch (RegistryClient.RefusalException _) {
+      return Optional.empty();
+    }
+  }
+
   private Header fetchHeader() {
     try {
       int id = registry.fetchId(subject, schema);
       var fetched =
           new Header(
-              id, prefixFunction == null ? null : prefixFunction.apply(registry.fetchSchema(id)));
+              id, prefixFunction == null ? null : prefixFunction.apply(fetchRegisteredSchema(id)));
       header = fetched;
       return fetched;
     } catch (IOException exception) {

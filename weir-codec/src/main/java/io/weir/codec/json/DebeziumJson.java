@@ -20,8 +20,9 @@ public final class DebeziumJson {
 
   /**
    * Returns a decoder of an event's row after the change, which is empty for a deletion. It throws
-   * an IllegalStateException for a change whose result the event lacks: a TRUNCATE, or a row with a
-   * placeholder for a component.
+   * an IllegalStateException for a change whose result the event lacks: a TRUNCATE, or a row that
+   * has a placeholder for a component or does not fit {@code rowType}. A reject would leave a join
+   * with the former row.
    */
   public static <T extends Record> Decoder<Optional<T>> createChangeDecoder(
       Class<T> rowType, JsonNaming naming) {
@@ -120,18 +121,27 @@ public final class DebeziumJson {
           "op=\"" + operation + "\" of the change event is none of c, u, r and d");
     }
     if (row == null) {
-      throw new MalformedRecordException("field after is missing or null with op=" + operation);
+      throw createRowFailure("field after is missing");
     }
     return row;
   }
 
   private static Object readRow(
-      JsonReader reader, SpecializingDecoder rowDecoder, Set<String> columnNames)
-      throws MalformedRecordException {
-    long mark = reader.getMark();
-    DebeziumPlaceholders.checkRow(reader, columnNames);
-    reader.rewindTo(mark);
-    return rowDecoder.readNested(reader);
+      JsonReader reader, SpecializingDecoder rowDecoder, Set<String> columnNames) {
+    try {
+      long mark = reader.getMark();
+      DebeziumPlaceholders.checkRow(reader, columnNames);
+      reader.rewindTo(mark);
+      return rowDecoder.readNested(reader);
+    } catch (MalformedRecordException exception) {
+      throw createRowFailure(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static IllegalStateException createRowFailure(String cause) {
+    return new IllegalStateException(
+        "the row of the change event does not fit the row type: %s. Update the job with a type that fits. Or correct the row in its table, and run skip-record, which keeps the former row until that change"
+            .formatted(cause));
   }
 
   private static @Nullable Object readOnlyField(

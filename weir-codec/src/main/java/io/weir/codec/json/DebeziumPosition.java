@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param commitMillis the event's {@code source.ts_ms}, or 0
  */
 public record DebeziumPosition(String sortKey, long commitMillis, boolean isDeletion) {
-  /** The fields of {@code source} for MySQL and MariaDB, SQL Server and Db2, Oracle, PostgreSQL. */
+  /**
+   * The fields of {@code source} for MySQL and MariaDB, SQL Server and Db2, Oracle, PostgreSQL.
+   * MySQL's {@code row} is none: it restarts in each statement of a compressed transaction, whose
+   * events all have one {@code pos}.
+   */
   private static final List<String> PART_NAMES =
-      List.of("file", "pos", "row", "commit_lsn", "change_lsn", "scn", "lsn");
+      List.of("file", "pos", "commit_lsn", "change_lsn", "scn", "lsn");
 
   private static final int MAX_PART_LENGTH = 100;
 
@@ -75,6 +79,11 @@ public record DebeziumPosition(String sortKey, long commitMillis, boolean isDele
       } else {
         reader.skipValue();
       }
+    }
+    // From 11.4 on, MariaDB logs rows without a position.
+    if (parts[PART_NAMES.indexOf("pos")] instanceof String position
+        && (position.equals("0") || position.startsWith("-"))) {
+      return null;
     }
     var sortKey = new StringBuilder();
     for (String part : parts) {

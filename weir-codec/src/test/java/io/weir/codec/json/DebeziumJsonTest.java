@@ -103,6 +103,23 @@ final class DebeziumJsonTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "null",
+        "{\"valid_from\":\"2027-01-04\"}",
+        "{\"valid_from\":\"2027-01-04\",\"price\":null}",
+        "{\"valid_from\":\"2027-01-04\",\"price\":\"MDk=\"}",
+        "{\"valid_from\":20822,\"price\":1}"
+      })
+  void failsAtAChangeWhoseRowDoesNotFit(String row) {
+    for (String event : List.of("{\"after\":%s,\"op\":\"u\"}", "{\"op\":\"r\",\"after\":%s}")) {
+      assertThatThrownBy(() -> decodeText(CHANGES, event.formatted(row)))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageContainingAll("field ", "skip-record");
+    }
+  }
+
   @Test
   void keepsDatesAndTheScalesOfDecimals() throws MalformedRecordException {
     var random = new Random(1);

@@ -110,9 +110,10 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
    */
   public static <T extends Record, K> KafkaSource<T> ofDebezium(
       KafkaSettings settings, String topic, Class<T> rowType, Class<K> keyType, JsonNaming naming) {
-    var decoder = new DebeziumDecoder<>(DebeziumJson.createChangeDecoder(rowType, naming));
-    return ofRecords(settings, topic, rowType, decoder)
-        .withKeyDecoder(keyType, DebeziumJson.createKeyDecoder(keyType, naming));
+    Decoder<K> keyDecoder = DebeziumJson.createKeyDecoder(keyType, naming);
+    var decoder =
+        new DebeziumDecoder<>(DebeziumJson.createChangeDecoder(rowType, naming), keyDecoder);
+    return ofRecords(settings, topic, rowType, decoder).withKeyDecoder(keyType, keyDecoder);
   }
 
   /**

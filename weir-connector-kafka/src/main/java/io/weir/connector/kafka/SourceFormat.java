@@ -28,7 +28,12 @@ record SourceFormat<T>(
   }
 
   SourceFormat<T> withKeyDecoder(KeyDecoder<?> replacement) {
-    return new SourceFormat<>(valueDecoder, recordDecoder, replacement);
+    return new SourceFormat<>(
+        valueDecoder,
+        recordDecoder instanceof DebeziumDecoder<T> debezium
+            ? new DebeziumDecoder<>(debezium.changeDecoder(), replacement.decoder())
+            : recordDecoder,
+        replacement);
   }
 
   ReaderParts<T> createReaderParts() {

@@ -32,6 +32,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
   private final Set<PartitionCursor> pausedCursors = new HashSet<>();
   private final RecordDecoder records = new RecordDecoder();
   private final DeferringCursor cursor = new DeferringCursor(records);
+  private final @Nullable RecordPreparer preparer;
   private final @Nullable PreparingCursor preparing;
   private final DeferredBatches deferred;
   private @Nullable FetchedBatches current;
@@ -51,6 +52,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
       Decoder<T> decoder,
       @Nullable RecordPreparer preparer,
       Runnable wakeUp) {
+    this.preparer = preparer;
     this.preparing =
         preparer == null ? null : new PreparingCursor(cursor, records.record, preparer, wakeUp);
     this.fetcher = fetcher;
@@ -61,7 +63,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public void addPartition(int partition, long startOffset) {
-    cursors.put(partition, fetcher.addPartition(partition, startOffset, PartitionIdentity.UNKNOWN));
+    openPartition(partition, startOffset, PartitionIdentity.UNKNOWN);
   }
 
   @Override
@@ -71,7 +73,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
       // Release 0.2.0 stores no start offset. Only 0 cannot hide a removal.
       identity = identity.withStartOffset(0);
     }
-    cursors.put(partition, fetcher.addPartition(partition, startOffset, identity));
+    openPartition(partition, startOffset, identity);
     setLastBatch(partition, identity.lastBatch());
   }
 
@@ -254,6 +256,13 @@ public final class KafkaReader<T> implements SourceReader<T> {
       records.closeBatch();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void openPartition(int partition, long startOffset, PartitionIdentity identity) {
+    cursors.put(partition, fetcher.addPartition(partition, startOffset, identity));
+    if (preparer != null) {
+      preparer.addPartition(partition, startOffset);
     }
   }
 

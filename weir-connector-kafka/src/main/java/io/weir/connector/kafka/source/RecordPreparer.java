@@ -12,4 +12,7 @@ public interface RecordPreparer {
    * Otherwise returns the request after which the call is repeated.
    */
   @Nullable CompletableFuture<?> prepareRecord(SourceRecord record);
+
+  /** Announces that the records of {@code partition} follow, from {@code startOffset} on. */
+  default void addPartition(int partition, long startOffset) {}
 }

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -30,10 +29,18 @@ public final class RepeatedChangeFilter implements RecordPreparer {
   private final RecordPreparer next;
   private final Map<Integer, CompletableFuture<RecentChanges>> changesByPartition = new HashMap<>();
 
+  /** The start offsets of the partitions whose changes the next request also reads. */
+  private final Map<Integer, Long> unrequestedOffsets = new HashMap<>();
+
   public RepeatedChangeFilter(ClientSettings settings, String topic, RecordPreparer next) {
     this.settings = settings;
     this.topic = topic;
     this.next = next;
+  }
+
+  @Override
+  public void addPartition(int partition, long startOffset) {
+    unrequestedOffsets.put(partition, startOffset);
   }
 
   @Override
@@ -43,8 +50,11 @@ public final class RepeatedChangeFilter implements RecordPreparer {
     }
     CompletableFuture<RecentChanges> request = changesByPartition.get(record.partition);
     if (request == null || request.isCompletedExceptionally()) {
-      request = requestChanges(record.partition, record.offset);
-      changesByPartition.put(record.partition, request);
+      // After a failure each partition has its own request, so that a faulty one blocks no other.
+      unrequestedOffsets.put(record.partition, record.offset);
+      requestChanges(Map.copyOf(unrequestedOffsets));
+      unrequestedOffsets.clear();
+      request = requireNonNull(changesByPartition.get(record.partition));
     }
     if (request.state() != CompletableFuture.State.SUCCESS) {
       return request;
@@ -66,39 +76,49 @@ public final class RepeatedChangeFilter implements RecordPreparer {
         : changes.acceptEvent(key, DebeziumPosition.findPosition(array, start, valueLength));
   }
 
-  private CompletableFuture<RecentChanges> requestChanges(int partition, long endOffset) {
-    var request = new CompletableFuture<RecentChanges>();
+  private void requestChanges(Map<Integer, Long> endOffsets) {
+    var request = new CompletableFuture<Map<Integer, RecentChanges>>();
+    for (int partition : endOffsets.keySet()) {
+      changesByPartition.put(
+          partition, request.thenApply(changes -> requireNonNull(changes.get(partition))));
+    }
     Thread.ofPlatform()
         .daemon()
         .name("kafka-recent-changes-" + topic)
         .start(
             () -> {
               try {
-                request.complete(fetchChanges(partition, endOffset));
+                request.complete(fetchChanges(endOffsets));
               } catch (IOException | RuntimeException | Error failure) {
                 request.completeExceptionally(
                     new IOException(
                         "cannot read the preceding change events: " + failure, failure));
               }
             });
-    return request;
   }
 
   /** Omits transactions: they can be aborted, and a connector that uses them repeats nothing. */
-  private RecentChanges fetchChanges(int partition, long endOffset) throws IOException {
+  private Map<Integer, RecentChanges> fetchChanges(Map<Integer, Long> endOffsets)
+      throws IOException {
     try (var client = new BrokerClient(settings)) {
       TopicDefinition definition = TopicDefinition.fetchDefinition(client, topic);
       var scanner = new LogScanner(client, definition);
-      var changes = new RecentChanges(definition.leaders().size());
-      long logStartOffset =
-          requireNonNull(
-              scanner
-                  .fetchOffsets(Set.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP)
-                  .get(partition));
+      var fetched = new HashMap<Integer, RecentChanges>();
+      var startOffsets =
+          new HashMap<>(
+              scanner.fetchOffsets(endOffsets.keySet(), ListOffsetsRequest.EARLIEST_TIMESTAMP));
+      endOffsets.forEach(
+          (partition, endOffset) -> {
+            var changes = new RecentChanges(definition.leaders().size());
+            fetched.put(partition, changes);
+            startOffsets.merge(partition, endOffset - changes.maxRowCount, Math::max);
+          });
       scanner.scanBatches(
-          Map.of(partition, Math.max(logStartOffset, endOffset - changes.maxRowCount)),
-          Map.of(partition, endOffset),
-          (_, batch) -> {
+          startOffsets,
+          endOffsets,
+          (partition, batch) -> {
+            RecentChanges changes = requireNonNull(fetched.get(partition));
+            long endOffset = requireNonNull(endOffsets.get(partition));
             if (!batch.isTransactional()) {
               for (Record record : batch) {
                 if (record.hasKey() && record.offset() < endOffset) {
@@ -111,7 +131,7 @@ public final class RepeatedChangeFilter implements RecordPreparer {
             }
             return true;
           });
-      return changes;
+      return fetched;
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.codec.json.DebeziumPosition;
 import io.weir.testing.ExpectedFailure;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +20,6 @@ final class RecentChangesTest {
         "'lsn':%d",
         "'pos':%d,'file':'mysql-bin.000003','row':0,'gtid':null",
         "'file':'mysql-bin.%06d','pos':4,'row':0",
-        "'file':'mysql-bin.000003','pos':4,'row':%d",
         "'change_lsn':'00000027:%08x:0002','commit_lsn':'00000028:00000001:0005'",
         "'scn':'%d','commit_scn':null"
       })
@@ -42,6 +42,19 @@ final class RecentChangesTest {
     assertThat(changes.acceptTombstone("a".getBytes(UTF_8))).isTrue();
   }
 
+  /** A compressed transaction has one pos, and MariaDB 11.4 logs none for its rows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'pos':1200,'row':%d", "'pos':0,'row':%d", "'pos':-4%d,'row':0"})
+  void acceptsEachChangeOfARowWithoutItsOwnBinlogPosition(String source) {
+    var random = new Random(1);
+    for (int index = 0; index < 100; index++) {
+      String position = source.formatted(random.nextInt(20));
+      assertThat(acceptEvent("a", "u", "'ts_ms':1000,'file':'binlog.000003'," + position))
+          .as(position)
+          .isTrue();
+    }
+  }
+
   @Test
   @ExpectedFailure(value = "debezium-repeated-event", message = "[a distant repetition]")
   void dropsARepeatedEventAtAnyDistance() {
@@ -51,6 +64,16 @@ final class RecentChangesTest {
     }
 
     assertThat(acceptEvent("a", "u", "'lsn':1")).as("a distant repetition").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(value = "debezium-repeated-event", message = "[a repetition at one pos]")
+  void dropsARepeatedEventAtTheSameBinlogPosition() {
+    String source = "'file':'mysql-bin.000003','pos':4,'row':%d";
+    assertThat(acceptEvent("a", "c", source.formatted(9))).isTrue();
+    assertThat(acceptEvent("a", "u", source.formatted(100))).isTrue();
+
+    assertThat(acceptEvent("a", "c", source.formatted(9))).as("a repetition at one pos").isFalse();
   }
 
   private boolean acceptEvent(String key, String operation, String source) {

@@ -102,6 +102,58 @@ final class RepeatedChangeTest {
         .hasMessageContaining("TRUNCATE");
   }
 
+  @Test
+  void failsAtADeletionWhoseKeyDoesNotFit() throws Exception {
+    try (var producer = kafka.createProducer(Map.of())) {
+      String value = createEvent(1, DELETED, 1, 1).value;
+      producer.send(new ProducerRecord<>(topic, "{\"id\":1,\"part\":2}", value)).get();
+    }
+
+    assertThatThrownBy(() -> readRecords(new TableOutput(), 1))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContainingAll("several columns", "skip-record");
+  }
+
+  /** The first event of any partition starts one scan for all, each up to its own position. */
+  @Test
+  void dropsTheRepetitionsOfAllRestoredPartitions() throws Exception {
+    int partitionCount = 5;
+    String partitionedTopic = kafka.createTopic(partitionCount);
+    try (var producer = kafka.createProducer(Map.of())) {
+      for (int id = 0; id < partitionCount; id++) {
+        for (int price : List.of(1, 2, 1, 2, 3)) {
+          String value = createEvent(id, price, price, price).value;
+          var _ =
+              producer.send(
+                  new ProducerRecord<>(partitionedTopic, id, "{\"id\":" + id + "}", value));
+        }
+      }
+    }
+    var output = new TableOutput();
+    var wakeUps = new Semaphore(0);
+    try (SourceReader<Row> reader =
+        KafkaSource.ofDebezium(
+                kafka.createSettings(Map.of()),
+                partitionedTopic,
+                Row.class,
+                int.class,
+                JsonNaming.SNAKE_CASE)
+            .createReader(
+                new ConnectorContext("reader", "id", 1, 1, "source", 256 * 1024),
+                wakeUps::release)) {
+      for (int partition = 0; partition < partitionCount; partition++) {
+        reader.addPartition(partition, 2);
+      }
+      pollRecords(reader, wakeUps, output, 3 * partitionCount);
+    }
+
+    for (int partition = 0; partition < partitionCount; partition++) {
+      int id = partition;
+      assertThat(output.tables.stream().map(table -> table.getOrDefault(id, 2)).distinct())
+          .containsExactly(2, 3);
+    }
+  }
+
   private static Event createEvent(int id, int price, long position, long commitMillis) {
     String row = price == DELETED ? null : "{\"id\":%d,\"price\":%d}".formatted(id, price);
     return new Event(
@@ -118,10 +170,16 @@ final class RepeatedChangeTest {
         source.createReader(
             new ConnectorContext("reader", "id", 1, 1, "source", 256 * 1024), wakeUps::release)) {
       reader.addPartition(0, output.tables.size());
-      while (output.tables.size() < endOffset) {
-        if (!reader.pollRecords(output)) {
-          assertThat(wakeUps.tryAcquire(2, TimeUnit.MINUTES)).isTrue();
-        }
+      pollRecords(reader, wakeUps, output, endOffset);
+    }
+  }
+
+  private static void pollRecords(
+      SourceReader<Row> reader, Semaphore wakeUps, TableOutput output, int recordCount)
+      throws Exception {
+    while (output.tables.size() < recordCount) {
+      if (!reader.pollRecords(output)) {
+        assertThat(wakeUps.tryAcquire(2, TimeUnit.MINUTES)).isTrue();
       }
     }
   }

@@ -222,7 +222,10 @@ final class ApiRoutes {
               .map(record -> record.deployment().job())
               .filter(
                   job ->
-                      location.equals(job.parameters().get(RuntimeParameters.SAVEPOINT_LOCATION)))
+                      job.parameters().get(RuntimeParameters.SAVEPOINT_LOCATION)
+                              instanceof String other
+                          && !other.isEmpty()
+                          && SavepointLocations.isSameLocation(location, other))
               .map(JobSpec::id)
               .toList();
       ScheduleLocation.prepareLocation(

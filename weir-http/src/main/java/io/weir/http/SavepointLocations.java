@@ -59,6 +59,11 @@ public final class SavepointLocations {
         .orElseGet(() -> location.replaceFirst("/*(\\?|$)", "/" + path + "$1"));
   }
 
+  /** Compares normalized paths. It resolves no links, since a mount of another job may hang. */
+  static boolean isSameLocation(String first, String second) {
+    return decodePath(first).equals(decodePath(second)) && getQuery(first).equals(getQuery(second));
+  }
+
   /**
    * Returns the prefix of the objects of {@code location} in the cluster's store, or throws a
    * {@link RefusalException} if it is outside.

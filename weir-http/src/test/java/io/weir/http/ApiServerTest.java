@@ -210,6 +210,19 @@ class ApiServerTest {
     assertThat(response.body()).contains("cannot rename");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s/", "%s/.", "/%s", "file:%s"})
+  void refusesEachFormOfAnUnmountedSavepointLocation(String format, @TempDir Path mountPoint)
+      throws Exception {
+    job.parameters.put("weir.savepoint-location", mountPoint.toString());
+    String body =
+        "{\"parameters\":{\"weir.savepoint-location\":\"%s\"}}"
+            .formatted(format.formatted(mountPoint));
+    assertThat(sendRequest("/api/jobs/sample/update", token, body).body())
+        .contains("lacks object=savepoint-location");
+    assertThat(mountPoint).isEmptyDirectory();
+  }
+
   @Test
   void waitsForElection() throws Exception {
     var client = new ApiClient(urls, secret);

@@ -222,7 +222,9 @@ public final class TaskActor {
     } catch (RuntimeException | Error exception) {
       LOGGER.warn("a task failed to close", exception);
     }
+    // Scheduled actions keep this actor reachable, which must not retain the job's classes.
     task = null;
+    signals.setShutdownHandler(result -> result.complete(null));
     terminationListener.handleTermination(failed);
   }
 }

@@ -22,6 +22,8 @@ public final class JarDrivers implements Consumer<Boolean> {
           DriverManager.registerDriver(driver);
         }
       } else {
+        // A listing initializes the JAR's copy of each registered class, which then registers too.
+        var _ = DriverManager.drivers();
         deregistered =
             DriverManager.drivers()
                 .filter(

@@ -11,6 +11,7 @@ import java.util.ServiceLoader;
 import java.util.function.Consumer;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,16 +20,17 @@ final class JobClasses {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobClasses.class);
 
   private final Class<? extends Job> jobClass;
-  private Consumer<Boolean> driverRegistration = _ -> {};
+  private final OpenJarClassLoader loader;
+  private @Nullable Consumer<Boolean> driverRegistration;
 
   /** Keeps {@code file} open, so it can be deleted afterwards. Runs static initializers. */
   JobClasses(Path file) throws IOException {
     String className = readJobClassName(file);
-    var loader = new OpenJarClassLoader(file);
+    loader = new OpenJarClassLoader(file);
     try {
       jobClass = loader.loadClass(className).asSubclass(Job.class);
       if (loader.findResource("META-INF/services/java.sql.Driver") != null) {
-        loadDrivers(loader);
+        loadDrivers();
       }
       try (var _ = new ContextClassLoader(jobClass)) {
         Class.forName(className, true, loader);
@@ -54,20 +56,32 @@ final class JobClasses {
     }
   }
 
-  /** Calls must alternate, starting with false. */
+  /**
+   * Covers the drivers that the job has loaded itself too. Calls must alternate, starting with
+   * false.
+   */
+  @SuppressWarnings("unchecked")
   void setDriversRegistered(boolean isRegistered) {
-    driverRegistration.accept(isRegistered);
+    if (!loader.hasResolvedClass(DriverManager.class)) {
+      return;
+    }
+    try (var _ = new ContextClassLoader(JobClasses.class)) {
+      if (driverRegistration == null) {
+        driverRegistration =
+            (Consumer<Boolean>) loader.defineCopy(JarDrivers.class).getConstructor().newInstance();
+      }
+      driverRegistration.accept(isRegistered);
+    } catch (IOException | LinkageError | ReflectiveOperationException failure) {
+      LOGGER.warn("cannot change the JDBC drivers of the job's JAR: {}", failure.toString());
+    }
   }
 
   /** DriverManager looks for drivers only once, and only in its first caller's context. */
-  @SuppressWarnings("unchecked")
-  private void loadDrivers(OpenJarClassLoader loader) throws IOException {
+  private void loadDrivers() {
     try (var _ = new ContextClassLoader(JobClasses.class)) {
       var _ = DriverManager.getDrivers();
-      driverRegistration =
-          (Consumer<Boolean>) loader.defineCopy(JarDrivers.class).getConstructor().newInstance();
       ServiceLoader.load(Driver.class, loader).forEach(_ -> {});
-    } catch (ServiceConfigurationError | LinkageError | ReflectiveOperationException failure) {
+    } catch (ServiceConfigurationError | LinkageError failure) {
       LOGGER.warn("cannot load a JDBC driver of the job's JAR: {}", failure.toString());
     }
   }

@@ -3,6 +3,7 @@ package io.weir.runtime.worker;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.AttemptId;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -44,7 +45,10 @@ public final class JobScope implements Scheduler {
   private final AttemptId attemptId;
   private final String threadNameSuffix;
   private final Binding binding = new Binding(this, false);
-  private volatile @Nullable Class<?> jobClass;
+
+  /** Weak, since scheduled actions keep the scope of a stopped attempt reachable for a time. */
+  private volatile WeakReference<Class<?>> jobClass = new WeakReference<>(null);
+
   private volatile boolean hasCreatedThread;
   private volatile @Nullable Consumer<Throwable> failureListener;
 
@@ -99,7 +103,7 @@ public final class JobScope implements Scheduler {
 
   /** Applies to the current action, which must be one of this scope, and to all later ones. */
   void setJobClass(Class<?> loadedClass) {
-    jobClass = loadedClass;
+    jobClass = new WeakReference<>(loadedClass);
     Thread.currentThread().setContextClassLoader(loadedClass.getClassLoader());
     reportUsage(false);
   }
@@ -169,7 +173,7 @@ public final class JobScope implements Scheduler {
   }
 
   private void reportUsage(boolean startsThread) {
-    Class<?> loadedClass = jobClass;
+    Class<?> loadedClass = jobClass.get();
     if (loadedClass != null) {
       usageListener.recordUsage(attemptId.jobId(), loadedClass, startsThread);
     }
@@ -185,7 +189,7 @@ public final class JobScope implements Scheduler {
       thread.setName(AttemptId.removeThreadNameSuffix(thread.getName()) + threadNameSuffix);
     }
     ClassLoader previous = thread.getContextClassLoader();
-    Class<?> loadedClass = jobClass;
+    Class<?> loadedClass = jobClass.get();
     if (loadedClass != null) {
       thread.setContextClassLoader(loadedClass.getClassLoader());
     }

@@ -122,6 +122,11 @@ final class OpenJarClassLoader extends URLClassLoader {
     return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
   }
 
+  /** Returns true if one of the JAR's classes has resolved a reference to {@code type}. */
+  boolean hasResolvedClass(Class<?> type) {
+    return findLoadedClass(type.getName()) != null;
+  }
+
   /** Defines a class of the worker again, as one of this loader. It must have no nested class. */
   Class<?> defineCopy(Class<?> type) throws IOException {
     try (InputStream input = getParent().getResourceAsStream(toResourceName(type.getName()))) {

@@ -3,12 +3,17 @@ package io.weir.runtime.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.weir.api.io.ContextClassLoader;
+import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.job.AttemptId;
 import io.weir.protocol.job.JarObjects;
 import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.RegionRole;
 import io.weir.runtime.task.Failures;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -142,6 +147,42 @@ final class JobClassesTest {
     assertThat(laterFailure).isInstanceOf(NoClassDefFoundError.class);
     loader.handleFailure(job, Failures.describeFailure(laterFailure, ""));
     assertThat(loadJob(job).apply(file.toString())).isEqualTo("present");
+  }
+
+  @Test
+  void deregistersADriverThatHasNoServiceFile(@TempDir Path sourceDirectory) throws Exception {
+    Map<String, String> sources = Map.of("Main.java", JOB_SOURCE, "OwnDriver.java", DRIVER_SOURCE);
+    var classes = new JobClasses(TestJars.buildJar(sourceDirectory, sources));
+    @SuppressWarnings("unchecked")
+    var instance = (Function<String, Object>) classes.createJob();
+    Class.forName("OwnDriver", true, instance.getClass().getClassLoader());
+    for (boolean isRegistered : List.of(false, true, false)) {
+      classes.setDriversRegistered(isRegistered);
+      assertThat(instance.apply("")).isEqualTo(isRegistered ? 1L : 0L);
+    }
+  }
+
+  @Test
+  void unloadsTheClassesWhileTheScopeOfTheirAttemptIsReachable(@TempDir Path sourceDirectory)
+      throws IOException {
+    Path jar =
+        TestJars.buildJar(
+            sourceDirectory, Map.of("Main.java", JOB_SOURCE, "OwnDriver.java", DRIVER_SOURCE));
+    try (var scheduler = new ThreadScheduler("test", 1)) {
+      var scope = new JobScope(scheduler, new AttemptId("job", 1));
+      WeakReference<Class<?>> jobClass = bindJobClass(scope, jar);
+      System.gc();
+      assertThat(jobClass.refersTo(null)).isTrue();
+      Reference.reachabilityFence(scope);
+    }
+  }
+
+  private static WeakReference<Class<?>> bindJobClass(JobScope scope, Path jar) throws IOException {
+    Class<?> jobClass = JarJobLoader.loadJob(jar).getClass();
+    try (var _ = new ContextClassLoader(jobClass)) {
+      scope.setJobClass(jobClass);
+    }
+    return new WeakReference<>(jobClass);
   }
 
   private static JobSpec createJob(String id, Map<String, String> parameters) {

@@ -54,7 +54,7 @@ Now probes have their own schedule, and `LogOutages` takes the log's own evidenc
 | An unchanged epoch excuses any unobserved time | A cut of the whole site's network changes no epoch. |
 | The age of an idle job's checkpoint is excused | An outage that prevents commits would be too. So a source requests a checkpoint each second instead. |
 
-An outage of up to 6 s that changes no leader, while the job is down too, leaves no trace. It gets only its own length.
+A checkpoint records an outage as soon as it has lasted 1 s, so a restart keeps it. One of up to 6 s that changes no leader, while the job is down too, [leaves no trace](bugs/false-silence-alarm-after-unobserved-outage.md). It gets only its own length.
 
 ## Clocks
 

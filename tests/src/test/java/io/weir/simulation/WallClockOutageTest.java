@@ -14,6 +14,7 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.job.Placement;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -160,6 +162,35 @@ final class WallClockOutageTest {
     writeItems(0, MAX_RECONNECT_MILLIS - 500 - random.nextInt(10_000));
 
     requireOnlyAlarmOfPartition1();
+  }
+
+  @SeededTest(seedCount = 8)
+  void waitsForTheProducersIfTheWorkersRestartAtTheEndOfAShortOutage(long seed) {
+    leaderEpoch = "0";
+    startJob(seed);
+    log.reachable = false;
+    writeItems(0, 1800 + queue.random.nextInt(1500));
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 100 + queue.random.nextInt(400)));
+    log.reachable = true;
+    writeItems(0, MAX_RECONNECT_MILLIS - 500 - queue.random.nextInt(10_000));
+
+    requireOnlyAlarmOfPartition1();
+  }
+
+  @Test
+  @ExpectedFailure(value = "false-silence-alarm-after-unobserved-outage", message = "[false alarm]")
+  void waitsForTheProducersAfterAShortOutageWhileTheWorkersAreDown() {
+    leaderEpoch = "0";
+    startJob(0);
+    alarms.addLine("0/silent", "0", 0);
+    alarms.addLine("1/silent", "1", 0);
+    cluster.workerIds.forEach(id -> cluster.restartNode(id, 1000));
+    log.reachable = false;
+    writeItems(0, 1000);
+    log.reachable = true;
+    writeItems(0, MAX_RECONNECT_MILLIS - 5000);
+
+    assertThat(alarms.isPublished("0/silent")).as("false alarm").isFalse();
   }
 
   @SeededTest(seedCount = 4)

@@ -30,7 +30,10 @@ final class LogOutages {
 
   record LeaderEpochs(Map<Integer, String> epochByPartition) {}
 
-  /** Records from {@code startMillis} on can arrive until maxReconnectMillis after the end. */
+  /**
+   * Records from {@code startMillis} on can arrive until maxReconnectMillis after the end. The next
+   * answer ends a gap whose {@code endMillis} is {@link Times#END}, also in a later attempt.
+   */
   record Gap(long startMillis, long endMillis) {}
 
   private final long maxReconnectMillis;
@@ -41,6 +44,7 @@ final class LogOutages {
   private long responseMillis;
 
   private long snapshotResponseMillis;
+  private boolean hasUnstoredGap;
 
   LogOutages(
       RestoredState restored, List<Integer> partitions, long nowMillis, long maxReconnectMillis) {
@@ -63,6 +67,15 @@ final class LogOutages {
           partition -> epochByPartition.put(partition, storedEpochs.getOrDefault(partition, "")));
     }
     snapshotResponseMillis = responseMillis;
+  }
+
+  /** Records an outage before its end, which this attempt may not see. */
+  void recordWait(long requestMillis, long waitMillis) {
+    if (waitMillis > IdlenessDetector.MIN_OUTAGE_MILLIS
+        && gaps.stream().noneMatch(gap -> gap.endMillis() == Times.END)) {
+      gaps.add(new Gap(Math.min(responseMillis, requestMillis), Times.END));
+      hasUnstoredGap = true;
+    }
   }
 
   /**
@@ -92,6 +105,7 @@ final class LogOutages {
         || waitMillis > IdlenessDetector.MIN_OUTAGE_MILLIS
         || gapMillis > MAX_SHORT_GAP_MILLIS) {
       gaps.add(new Gap(startMillis, nowMillis));
+      hasUnstoredGap = true;
     } else if (gapMillis > IdlenessDetector.MIN_OUTAGE_MILLIS) {
       // The producers' backoff has grown at most with the gap, so they get as long again.
       gaps.add(new Gap(startMillis, nowMillis + gapMillis - maxReconnectMillis));
@@ -108,11 +122,13 @@ final class LogOutages {
   }
 
   boolean needsSnapshot() {
-    return Math.abs(responseMillis - snapshotResponseMillis) >= SNAPSHOT_INTERVAL_MILLIS;
+    return hasUnstoredGap
+        || Math.abs(responseMillis - snapshotResponseMillis) >= SNAPSHOT_INTERVAL_MILLIS;
   }
 
   void writeSnapshot(SnapshotWriter snapshot) {
     snapshotResponseMillis = responseMillis;
+    hasUnstoredGap = false;
     snapshot.putSection(SECTION, State.class, new State(responseMillis, Times.UNKNOWN, gaps));
     if (FormatVersion.isActive(5)) {
       snapshot.putSection(EPOCH_SECTION, LeaderEpochs.class, new LeaderEpochs(epochByPartition));

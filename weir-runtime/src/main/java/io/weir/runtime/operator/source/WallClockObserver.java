@@ -239,6 +239,9 @@ public final class WallClockObserver {
     collectAnswers();
     if (unanswered == probe) {
       answerWaitMillis = waitMillis;
+      if (isConnected) {
+        outages.recordWait(probe.epochMillis(), waitMillis);
+      }
       scheduleInTask(() -> checkProbe(probe, waitMillis + REQUEST_INTERVAL_MILLIS));
     }
   }

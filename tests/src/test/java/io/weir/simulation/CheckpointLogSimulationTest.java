@@ -18,6 +18,7 @@ import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.simulation.SimulatedCheckpointLogs.Loss;
 import io.weir.state.checkpoint.CheckpointReferences;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -283,6 +284,22 @@ final class CheckpointLogSimulationTest {
             "weir job repair reset-sink job");
 
     resetSinks();
+  }
+
+  @Test
+  @ExpectedFailure(value = "lost-checkpoint-log-repeats-output", message = "needs no reset-sink")
+  void recoversFromALogThatIsLostWithItsWorkersInAnOutageOfTheStore() {
+    startJobWithAmpleMemory(1);
+    cluster.store.startErrors(Integer.MAX_VALUE, 1);
+    queue.runUntil(2000, () -> false);
+    cluster.checkpointLogs.loseRecords(Loss.DELETION);
+    restartWorkers();
+    cluster.store.startErrors(0, 1);
+
+    assertThat(queue.runUntil(10_000, () -> getRegion().attempt() > 1))
+        .as("the region needs no reset-sink, which repeats its output")
+        .isTrue();
+    finishJob();
   }
 
   /** A logged checkpoint that needs no object after the backup is a valid base. */

@@ -80,6 +80,14 @@ final class ProgressFiles {
             .mapToLong(Entry::jobSequence)
             .max()
             .orElse(context.jobSequence());
+    for (Entry entry : selectJob(entries, context.jobSequence()).toList()) {
+      // A copy of the cluster has this attempt's number, and its file need not be the latest.
+      if (entry.owner()
+          && ownerSequence == context.jobSequence()
+          && entry.attempt() == context.attempt()) {
+        claim.checkAttempt(entry.describeChunk(entry.progress().sequence()));
+      }
+    }
     SinkProgress current = findProgress(entries, ownerSequence);
     ShardClaim.History history = job -> findProgress(entries, job);
     long sequence = claim.resolveSequence(current, history);
@@ -281,25 +289,38 @@ final class ProgressFiles {
     return context.operatorId() + "-" + submission + "-" + shard;
   }
 
-  private static @Nullable SinkProgress findProgress(List<Entry> entries, long jobSequence) {
-    int attempt = selectJob(entries, jobSequence).mapToInt(Entry::attempt).max().orElse(0);
+  /** A later attempt fences this one, even if its file is behind that of an earlier writer. */
+  private @Nullable SinkProgress findProgress(List<Entry> entries, long jobSequence) {
+    int laterAttempt =
+        selectJob(entries, jobSequence)
+            .mapToInt(Entry::attempt)
+            .filter(attempt -> jobSequence != context.jobSequence() || attempt > context.attempt())
+            .max()
+            .orElse(0);
     return findLatest(entries, jobSequence)
         .map(
             entry ->
                 new SinkProgress(
-                    jobSequence, attempt, entry.progress().sequence(), entry.metadata()))
+                    jobSequence,
+                    Math.max(entry.attempt(), laterAttempt),
+                    entry.progress().sequence(),
+                    entry.metadata()))
         .orElse(null);
   }
 
-  /** Of equal sequences, the one that has moved on to another segment is the later. */
+  /**
+   * Of equal sequences, the one that has moved on to another segment is the later, and then that of
+   * the later attempt.
+   */
   private static Optional<Entry> findLatest(List<Entry> entries, long jobSequence) {
     return selectJob(entries, jobSequence)
         .max(
             Comparator.comparing(
-                Entry::progress,
-                Comparator.comparingLong(ShardProgress::sequence)
-                    .thenComparingInt(ShardProgress::segment)
-                    .thenComparing(progress -> progress.segmentLength() == 0)));
+                    Entry::progress,
+                    Comparator.comparingLong(ShardProgress::sequence)
+                        .thenComparingInt(ShardProgress::segment)
+                        .thenComparing(progress -> progress.segmentLength() == 0))
+                .thenComparingInt(Entry::attempt));
   }
 
   private static Stream<Entry> selectJob(List<Entry> entries, long jobSequence) {

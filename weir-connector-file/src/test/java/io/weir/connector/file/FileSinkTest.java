@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,22 @@ class FileSinkTest extends SinkContract {
     @Override
     public boolean inheritsChunksOf(SinkProgress progress) {
       return true;
+    }
+  }
+
+  private record RecordingClaim(String metadata, List<SinkProgress> offered) implements ShardClaim {
+    @Override
+    public long resolveSequence(@Nullable SinkProgress current, History history) {
+      if (current == null) {
+        return 0;
+      }
+      offered.add(current);
+      return current.sequence();
+    }
+
+    @Override
+    public String createMetadata() {
+      return metadata;
     }
   }
 
@@ -90,6 +107,29 @@ class FileSinkTest extends SinkContract {
     assertOutput(createSamples(0, 20));
     // A second job adds its progress file and its owner marker.
     assertThat(directory.resolve(".progress").toFile().list()).hasSize(jobSequence == 1 ? 1 : 3);
+  }
+
+  /** Attempt 1 has published while attempt 2 created its file, whose claim is now repeated. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void pairsEachAttemptWithItsOwnMetadata(int chunkCount) throws Exception {
+    Sink<Sample> sink = createSink(1);
+    SinkWriter first = claimShard(sink, 1, 1, new RecordingClaim("first", new ArrayList<>()));
+    if (chunkCount > 0) {
+      first.publishChunks(List.of(createChunk(sink, createSamples(0, 10))), 1);
+    }
+    Path file = directory.resolve(".progress").toFile().listFiles()[0].toPath();
+    Path second = file.resolveSibling(file.getFileName().toString().replaceFirst("@1@", "@2@"));
+    new ShardProgress(0, 0, 0, 0).writeTo(Files.createFile(second), "second");
+
+    var offered = new ArrayList<SinkProgress>();
+    claimShard(sink, 1, 2, new RecordingClaim("second", offered));
+
+    assertThat(offered)
+        .containsExactly(
+            chunkCount == 0
+                ? new SinkProgress(1, 2, 0, "second")
+                : new SinkProgress(1, 1, 1, "first"));
   }
 
   /** Each job displaces the previous one, and the next claim is that of any job. */

@@ -9,12 +9,15 @@ import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.WindowedStream;
 import io.weir.api.Windows;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriverTest.UnreachableSink;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,7 +32,7 @@ final class WindowListOrderTest {
   void ordersEqualTimestampsByPartitionAndOffset(String operation) {
     for (int seed = 0; seed < 4; seed++) {
       var random = new Random(seed);
-      Job job = createJob(operation);
+      Job job = createJob(operation, Windows.tumbling(Duration.ofSeconds(1)));
       var events = new ArrayList<Event>();
       try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", PARTITION_COUNT))) {
         driver.pipeInputAt("others", 0, 0, new Event(0, 0, 0));
@@ -51,10 +54,32 @@ final class WindowListOrderTest {
     }
   }
 
-  private static Job createJob(String operation) {
+  @Test
+  @ExpectedFailure(value = "hot-key-window-join-order", message = "pairs in offset order")
+  void joinsAHotKeyInOffsetOrder() {
+    int recordCount = 10_000;
+    Job job = createJob("join", Windows.sliding(Duration.ofSeconds(2), Duration.ofSeconds(1)));
+    var expected = new ArrayList<String>();
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInput("others", new Event(0, 0, 0));
+      for (int index = 0; index <= recordCount; index++) {
+        var event = new Event(index, index < recordCount ? 0 : 1000, 0);
+        driver.pipeInput("events", event);
+        expected.add(event.toString());
+      }
+      driver.finishInput();
+      // The first window lacks only the last record.
+      List<String> pairs = driver.readOutput("output", String.class);
+      assertThat(pairs.size()).isEqualTo(2 * recordCount + 1);
+      assertThat(pairs.subList(recordCount, pairs.size()).equals(expected))
+          .as("pairs in offset order")
+          .isTrue();
+    }
+  }
+
+  private static Job createJob(String operation, Windows windows) {
     return (graph, _) -> {
-      WindowedStream<Integer, Event> events =
-          readEvents(graph, "events").window(Windows.tumbling(Duration.ofSeconds(1)));
+      WindowedStream<Integer, Event> events = readEvents(graph, "events").window(windows);
       KeyedStream<Integer, Event> others = readEvents(graph, "others");
       others
           .<String>process("copy", String.class, (event, context) -> context.emit("" + event))

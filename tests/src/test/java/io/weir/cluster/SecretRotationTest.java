@@ -3,9 +3,11 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.network.ClusterSecret;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +16,23 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("process")
 final class SecretRotationTest {
   @TempDir Path directory;
+
+  @Test
+  @ExpectedFailure(value = "single-coordinator-rotation-refused", message = "another secret")
+  void rotatesTheSecretOfASingleCoordinatorWithoutADisk() throws IOException {
+    try (var cluster = new TestCluster(directory, false)) {
+      cluster.startCluster(1, 1, "--coordinators 1");
+      cluster.runWeir("cluster stop").requireSuccess();
+      PathUtils.deleteDirectory(directory.resolve("cluster/nodes/coordinator-1"));
+      Path secretFile = directory.resolve("cluster/secret");
+      Files.copy(secretFile, directory.resolve("cluster/accepted-secret"));
+      Files.writeString(secretFile, ClusterSecret.generateText());
+
+      TestCluster.Result start = cluster.runWeir("cluster start");
+
+      assertThat(start.exitCode()).as(start.output()).isZero();
+    }
+  }
 
   @Test
   void rotatesTheSecretWithoutAFailedAttempt() throws IOException {

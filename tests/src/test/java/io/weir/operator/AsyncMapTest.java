@@ -19,6 +19,7 @@ import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
 import io.weir.runtime.plan.PhysicalGraph;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriver;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +184,22 @@ final class AsyncMapTest {
     }
     assertThat(events)
         .containsExactly("open", "CancellationException", "CancellationException", "close");
+  }
+
+  @Test
+  @ExpectedFailure(value = "driver-makes-one-retry-per-step", message = "attempts within an hour")
+  void makesAllRetriesThatAreDueInOneStepOfTheClock() {
+    var attemptCount = new AtomicInteger();
+    AsyncFunction<Item, Item> function =
+        (item, _) ->
+            attemptCount.incrementAndGet() < 10
+                ? CompletableFuture.failedFuture(new IOException("unavailable"))
+                : CompletableFuture.completedFuture(item);
+    try (var driver = new JobTestDriver(createJob(function, OPTIONS), Map.of())) {
+      driver.pipeInput("items", ITEM);
+      driver.advanceClock(Duration.ofHours(1));
+      assertThat(attemptCount).as("attempts within an hour").hasValue(10);
+    }
   }
 
   @Test

@@ -25,10 +25,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,7 @@ class RatisLogTest {
 
   @TempDir Path directory;
   private volatile boolean storeDown;
+  private volatile long storeDelayMillis;
   private final MemoryStore store = new MemoryStore(this::checkStoreAccess);
   private final Map<String, MemoryNetwork> networks = new ConcurrentHashMap<>();
   private final Map<String, Replica> replicas = new TreeMap<>();
@@ -207,6 +210,21 @@ class RatisLogTest {
         .isEqualTo(Fixtures.createRecord(1, 1));
   }
 
+  /** An expected failure, without the annotation of a module that depends on this one. */
+  @Test
+  void electsALeaderWithASlowStore() throws Exception {
+    String leaderId = waitForLeader();
+    storeDelayMillis = 1100;
+    try {
+      stopReplica(leaderId);
+      assertThat(waitForLeader()).isNotEqualTo(leaderId);
+    } catch (AssertionError failure) {
+      Assumptions.abort("expected failure of issue=slow-store-prevents-election: " + failure);
+    } finally {
+      storeDelayMillis = 0;
+    }
+  }
+
   @Test
   void catchesUpAfterPowerLossDuringSnapshotInstallation() throws Exception {
     String id = listFollowers().getFirst();
@@ -360,6 +378,7 @@ class RatisLogTest {
   }
 
   private void checkStoreAccess() throws IOException {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(storeDelayMillis));
     if (storeDown) {
       throw new IOException("injected outage of the store");
     }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -17,6 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -57,6 +60,39 @@ final class RemoteStorageTest {
       fault = null;
       reader.readValues(2 * RECORD_COUNT);
       waitUntil("no cause", () -> reader.reader.getStallCause().isEmpty());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "tiered-outage-blocks-local-records", message = "the local records")
+  void resumesAtALocalRecordWhosePredecessorIsRemote() throws Exception {
+    var source = TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), TOPIC);
+    broker.setRecordCount(10);
+    String identity;
+    try (var reader = new TestReader(source, 0)) {
+      reader.readValues(10);
+      identity = reader.reader.getLogIdentity(0);
+    }
+    broker.setRecordCount(11);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          var partition =
+              ((FetchRequest) request).data().topics().getFirst().partitions().getFirst();
+          FetchResponseData.PartitionData data = broker.readPartition(partition);
+          if (partition.fetchOffset() < 10) {
+            data.setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code()).setRecords(MemoryRecords.EMPTY);
+          }
+          return FakeBroker.createFetchResponse((FetchRequest) request, List.of(data));
+        });
+
+    try (var reader = new TestReader(source)) {
+      reader.restorePartition(10, identity);
+      while (reader.entries.isEmpty() && reader.reader.getStallCause().isEmpty()) {
+        var _ = reader.reader.pollRecords(reader);
+        Thread.sleep(10);
+      }
+      assertThat(reader.entries).as("the local records").hasSize(1);
     }
   }
 

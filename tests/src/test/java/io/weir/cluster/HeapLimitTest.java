@@ -1,0 +1,211 @@
+package io.weir.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.weir.cli.cluster.LocalCluster;
+import io.weir.cluster.HeapLimitJob.Row;
+import io.weir.cluster.HeapLimitJob.Shape;
+import io.weir.testing.ExpectedFailure;
+import io.weir.testing.server.PostgresServer;
+import io.weir.testing.server.TestPorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * P4: input within the documented limits ends no worker. Whether a heap overflows depends on
+ * timing.
+ */
+@Tag("process")
+final class HeapLimitTest {
+  private static final String EXHAUSTED_HEAP = "the workers that have run out of heap";
+  private static final String LIST_LIMIT = "cannot read a list";
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(30);
+
+  @TempDir(cleanup = CleanupMode.ALWAYS)
+  Path directory;
+
+  @Test
+  @ExpectedFailure(
+      value = "sliding-window-list-ends-workers",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesAListThatOnlyItsPanesTogetherMakeTooLarge() throws Exception {
+    writeRows("input/0.csv", 480, index -> new Row(index * 1000L, 0, 0, 160, 1000));
+    runJob(Shape.SLIDING_LIST, "192m", "");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "expired-list-elements-stop-job",
+      message = LIST_LIMIT,
+      timingDependent = true)
+  void readsAListWithFewLiveElementsInABacklog() throws Exception {
+    writeRows(
+        "input/0.csv",
+        1200,
+        index -> new Row(index * 500L, 0, 0, index % 2 * 99 + 1, index % 2 * 1000));
+    assertThat(runJob(Shape.EXPIRING_LIST, "256m", "").path("errors").findValuesAsText("message"))
+        .noneMatch(message -> message.contains(LIST_LIMIT));
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "large-records-end-workers",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesLargeRecordsBeforeAKeyedSink() throws Exception {
+    for (int file = 0; file < 2; file++) {
+      int firstKey = 4 * file;
+      writeRows(
+          "input/" + file + ".csv", 4, index -> new Row(index, firstKey + index, 0, 1, 60_000_000));
+    }
+    runJob(Shape.RUNNING_COUNT, "1g", "");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "key-cache-exhausts-heap",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesLargeAccumulatorsAfterASmallOne() throws Exception {
+    writeRows("input/0.csv", 1000, index -> new Row(index, index, 0, 1, index == 0 ? 10 : 400_000));
+    runJob(Shape.LATEST_ITEM, "256m", "");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "burst-before-map-async-exhausts-heap",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesABurstOfSmallFrames() throws Exception {
+    writeRows("input/0.csv", 2, index -> new Row(index, 0, 1, 1_000_000, 250));
+    runJob(Shape.CALLS, "192m", "");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "late-marker-recording-exhausts-heap",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesALateMarkerOnABusyChannel() throws Exception {
+    writeRows("input/0.csv", 100_000, _ -> new Row(1, 0, 1, 100, 500));
+    writeRows("versions/0.csv", 1, _ -> new Row(0, 0, 0, 0, 0));
+    writeRows(
+        "tariffs/0.csv", 20_000, index -> new Row(index, 0, 0, 0, index == 19_999 ? 20_000 : 0));
+    runJob(Shape.DELAYED_BROADCAST, "192m", "");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "partition-frontiers-end-workers",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesManyPartitionsBehindAWideJoin() throws Exception {
+    for (int file = 0; file < 4096; file++) {
+      writeRows("input/" + file + ".csv", 5, index -> new Row(index, 0, 1, 10, 0));
+    }
+    writeRows("versions/0.csv", 1, _ -> new Row(0, 0, 0, 0, 0));
+    runJob(Shape.JOIN, "512m", " --parallelism 128");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "followed-files-exhaust-heap",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesManyFollowedFiles() throws Exception {
+    for (int file = 0; file < 20_000; file++) {
+      writeRows("input/" + file + ".csv", 220, _ -> new Row(1_700_000_000_000L, 0, 0, 0, 0));
+    }
+    runJob(Shape.FOLLOWED_FILES, "96m", "");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "postgres-backlog-exhausts-heap",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesABacklogOfSmallRows() throws Exception {
+    writeRows("input/0.csv", 2000, index -> new Row(index, 0, 1, 1000, 20));
+    try (var postgres = new PostgresServer()) {
+      postgres.executeSql("CREATE TABLE items (key int, text text)");
+      runJob(Shape.TABLE, "128m", " --param url=" + postgres.getUrl());
+    }
+  }
+
+  /** Returns the job's status once it has ended or failed, or after {@link #OBSERVATION_TIME}. */
+  private JsonNode runJob(Shape shape, String workerMemory, String options) throws Exception {
+    try (var cluster = new TestCluster(directory, false)) {
+      cluster
+          .runWeir(
+              "cluster start --coordinators 1 --workers 1 --threads 2 --worker-memory %s --base-port %d"
+                  .formatted(workerMemory, TestPorts.reservePorts()))
+          .requireSuccess();
+      Path log = directory.resolve("cluster/logs/worker-1.log");
+      Process submission =
+          cluster
+              .startWeir(
+                  "job submit %s --name job --param directory=%s --param shape=%s%s"
+                      .formatted(
+                          JobJars.writeJar(HeapLimitJob.class, directory),
+                          directory,
+                          shape,
+                          options))
+              .process();
+      var client = LocalCluster.openCluster(directory.resolve("cluster")).createClient();
+      try {
+        long endNanos = Long.MAX_VALUE;
+        while (true) {
+          boolean isSubmitted = !submission.isAlive();
+          assertThat(Files.readString(log)).as(EXHAUSTED_HEAP).doesNotContain("OutOfMemoryError");
+          if (isSubmitted) {
+            endNanos = Math.min(endNanos, System.nanoTime() + OBSERVATION_TIME.toNanos());
+            JsonNode status = client.getJson("/api/jobs/job");
+            if (status.path("state").asText().equals("FINISHED")
+                || !status.path("errors").isEmpty()
+                || System.nanoTime() > endNanos) {
+              assertThat(Files.readString(log))
+                  .as(EXHAUSTED_HEAP)
+                  .doesNotContain("OutOfMemoryError");
+              return status;
+            }
+          }
+          Thread.sleep(200);
+        }
+      } finally {
+        submission.destroyForcibly();
+      }
+    }
+  }
+
+  private void writeRows(String name, int rowCount, IntFunction<Row> rows) throws IOException {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    Stream<String> lines =
+        IntStream.range(0, rowCount)
+            .mapToObj(rows)
+            .map(
+                row ->
+                    row.time()
+                        + ","
+                        + row.key()
+                        + ","
+                        + row.keyStep()
+                        + ","
+                        + row.itemCount()
+                        + ","
+                        + row.length());
+    Files.write(
+        file, Stream.concat(Stream.of("time,key,keyStep,itemCount,length"), lines).toList());
+  }
+}

@@ -106,6 +106,30 @@ final class AsyncMapSimulationTest {
     assertThat(findStallCause()).isNull();
   }
 
+  @SeededTest(seedCount = 4)
+  void reachesACutWithAnotherRegionWhileTheServiceIsDown(long seed) {
+    neighbor = seed % 2 == 0 ? Neighbor.NONE : Neighbor.FUNCTION_BEFORE;
+    startJob(seed, Map.of(REGION_PARAMETER, "plain"));
+    available = false;
+    appendBacklog(8000);
+    for (int index = 0; index < 500; index++) {
+      scenario.queue.scheduleAfterMillis(40 * index, () -> appendBacklog(2));
+    }
+    scenario.advanceClock(10_000);
+
+    assertThat(scenario.updateJob(Map.of(REGION_PARAMETER, "plain", "service", "other")))
+        .isCompleted();
+
+    available = true;
+    for (String sinkId : List.of("plain", "scored")) {
+      scenario.waitUntil(() -> scenario.readRows(sinkId).size() >= 9000);
+      assertThat(scenario.readColumn(sinkId, "id").stream().filter(id -> id % 2 == 0))
+          .hasSize(4500)
+          .isSorted()
+          .doesNotHaveDuplicates();
+    }
+  }
+
   @SeededTest(seedCount = 3)
   void boundsTheResultsBehindACallThatKeepsFailing(long seed) {
     startJob(seed, Map.of("tasks", "1"));

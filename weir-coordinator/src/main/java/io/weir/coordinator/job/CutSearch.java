@@ -8,7 +8,7 @@ import io.weir.coordinator.region.RegionSupervisor;
 import io.weir.protocol.job.AttemptReport.PartitionReport;
 import io.weir.protocol.job.CommitProposal;
 import io.weir.protocol.job.Deployment;
-import java.util.ArrayList;
+import io.weir.protocol.job.RegionRole;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +49,10 @@ final class CutSearch {
   private State state;
   private Map<PartitionId, Long> targetOffsets = Map.of();
   private long targetMillis;
+
+  /** The names of the regions that have not reached {@code targetOffsets}. */
+  private List<String> laggingRegionNames = List.of();
+
   private Map<String, Map<Integer, Long>> offsetLimits = Map.of();
 
   /** When the regions reached equal offsets, or {@link Long#MAX_VALUE}. */
@@ -74,6 +78,11 @@ final class CutSearch {
   /** Returns true while the sources read on, since only a further record can equalize log times. */
   boolean isAwaitingRecords() {
     return awaitsRecords;
+  }
+
+  /** Returns true while the search waits for {@code region} to come close to the others. */
+  boolean isBehind(RegionRole region) {
+    return state == State.CATCHING_UP && laggingRegionNames.contains(region.name());
   }
 
   void abandonSearch() {
@@ -160,23 +169,31 @@ final class CutSearch {
   }
 
   private boolean hasCaughtUp(long nowMillis) {
-    List<Map<PartitionId, Long>> offsetsByRegion = new ArrayList<>();
+    Map<String, Map<PartitionId, Long>> offsetsByRegion = new HashMap<>();
     for (RegionSupervisor region : regions) {
       TaskReports reports = region.readReports();
       if (reports.reports().stream().anyMatch(report -> report == null || !report.running())) {
         return false;
       }
-      offsetsByRegion.add(readOffsets(reports));
+      offsetsByRegion.put(region.getRole().name(), readOffsets(reports));
     }
     if (targetOffsets.isEmpty() || nowMillis - targetMillis > MAX_LAG_MILLIS) {
       targetMillis = nowMillis;
       targetOffsets =
-          offsetsByRegion.stream()
+          offsetsByRegion.values().stream()
               .flatMap(offsets -> offsets.entrySet().stream())
               .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
     }
-    return offsetsByRegion.stream()
-        .flatMap(offsets -> offsets.entrySet().stream())
+    laggingRegionNames =
+        offsetsByRegion.entrySet().stream()
+            .filter(region -> !hasReachedTarget(region.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return laggingRegionNames.isEmpty();
+  }
+
+  private boolean hasReachedTarget(Map<PartitionId, Long> offsets) {
+    return offsets.entrySet().stream()
         .allMatch(
             offset ->
                 offset.getValue() >= targetOffsets.getOrDefault(offset.getKey(), Long.MIN_VALUE));

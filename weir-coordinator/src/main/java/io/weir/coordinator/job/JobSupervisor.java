@@ -305,8 +305,13 @@ public final class JobSupervisor implements ParentJob {
       return List.of();
     }
     JointRequest pending = findRequest();
+    boolean catchingUp = pending != null && pending.requiresCatchUp(region);
     return new SharedSources(listRegions().stream().map(RegionSupervisor::describeCopy).toList())
-        .createDirectives(region, pending == null ? null : pending.getSearch().getOffsetLimits());
+            .createDirectives(
+                region, pending == null ? null : pending.getSearch().getOffsetLimits())
+            .stream()
+            .map(directive -> directive.withCatchingUp(catchingUp))
+            .toList();
   }
 
   /** Returns {@code changed}, unless {@link RecordSizes} refuses them. */

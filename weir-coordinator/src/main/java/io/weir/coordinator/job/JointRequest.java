@@ -8,6 +8,7 @@ import io.weir.coordinator.region.RegionSupervisor;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.Deployment;
+import io.weir.protocol.job.RegionRole;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -88,6 +89,11 @@ final class JointRequest {
 
   CutSearch getSearch() {
     return search;
+  }
+
+  /** Returns true while the request cannot take effect before {@code region} has read further. */
+  boolean requiresCatchUp(RegionRole region) {
+    return cut.requiresEqualOffsets() && search.isBehind(region);
   }
 
   boolean isCancellation() {

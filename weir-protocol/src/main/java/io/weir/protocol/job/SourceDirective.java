@@ -1,5 +1,6 @@
 package io.weir.protocol.job;
 
+import io.weir.codec.DefaultFor;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param endOffsets where another copy has finished a partition
  * @param partitionCount the highest that a region has discovered
  * @param offsetLimits null to read freely; a partition without an entry is not read
+ * @param catchingUp true while a required cut waits for this region to reach the others' offsets
  */
 public record SourceDirective(
     String sourceId,
@@ -18,4 +20,23 @@ public record SourceDirective(
     Map<Integer, Long> startTimes,
     Map<Integer, Long> endOffsets,
     int partitionCount,
-    @Nullable Map<Integer, Long> offsetLimits) {}
+    @Nullable Map<Integer, Long> offsetLimits,
+    boolean catchingUp) {
+  @DefaultFor("catchingUp")
+  static final boolean DEFAULT_CATCHING_UP = false;
+
+  public SourceDirective(
+      String sourceId,
+      Map<Integer, Long> committedOffsets,
+      Map<Integer, Long> startTimes,
+      Map<Integer, Long> endOffsets,
+      int partitionCount,
+      @Nullable Map<Integer, Long> offsetLimits) {
+    this(sourceId, committedOffsets, startTimes, endOffsets, partitionCount, offsetLimits, false);
+  }
+
+  public SourceDirective withCatchingUp(boolean value) {
+    return new SourceDirective(
+        sourceId, committedOffsets, startTimes, endOffsets, partitionCount, offsetLimits, value);
+  }
+}

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 public final class TaskSignals {
   private int blockedChannelCount;
   private boolean draining;
+  private boolean catchingUp;
   private volatile boolean urgent;
   private Consumer<CompletableFuture<Void>> shutdownHandler = result -> result.complete(null);
 
@@ -40,6 +41,18 @@ public final class TaskSignals {
 
   public void setDraining(boolean draining) {
     this.draining = draining;
+  }
+
+  /**
+   * Returns true while a cut waits for this region to reach the offsets of the others. An operator
+   * that waits for a service then stores further input.
+   */
+  public boolean isCatchingUp() {
+    return catchingUp;
+  }
+
+  public void setCatchingUp(boolean catchingUp) {
+    this.catchingUp = catchingUp;
   }
 
   public void setShutdownHandler(Consumer<CompletableFuture<Void>> handler) {

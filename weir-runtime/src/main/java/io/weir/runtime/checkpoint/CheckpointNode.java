@@ -40,6 +40,8 @@ public final class CheckpointNode {
 
     void directSource(SourceDirective directive);
 
+    void setCatchingUp(boolean catchingUp);
+
     void triggerCheckpoint(Marker marker, BacklogLimits limits);
 
     /** Replaces the marker of the checkpoint in progress in each task. */
@@ -177,6 +179,10 @@ public final class CheckpointNode {
       case TreeMessage.Source source -> {
         sendMessage(children.stream().filter(child -> !child.passive()).toList(), message);
         tasks.directSource(source.directive());
+      }
+      case TreeMessage.CatchUp catchUp -> {
+        sendMessage(children, message);
+        tasks.setCatchingUp(catchUp.required());
       }
       case TreeMessage.Published published -> countPublished(published.checkpointId());
       case TreeMessage.PartFragment fragment -> writer.handleFragment(fragment);

@@ -180,11 +180,15 @@ public final class CheckpointRoot {
     }
   }
 
-  /** Passes on the directives that have changed, and those whose limits expire unless repeated. */
+  /** Passes on the directives that have changed, and what expires unless it is repeated. */
   public void directSources(List<SourceDirective> next) {
     next.stream()
         .filter(directive -> directive.offsetLimits() != null || !directives.contains(directive))
         .forEach(directive -> tree.accept(new TreeMessage.Source(directive)));
+    boolean catchingUp = next.stream().anyMatch(SourceDirective::catchingUp);
+    if (catchingUp || directives.stream().anyMatch(SourceDirective::catchingUp)) {
+      tree.accept(new TreeMessage.CatchUp(catchingUp));
+    }
     directives = next;
   }
 

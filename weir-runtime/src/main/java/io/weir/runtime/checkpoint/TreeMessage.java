@@ -79,6 +79,9 @@ public sealed interface TreeMessage {
   /** Down: for the tasks of a source that other regions read too. */
   record Source(SourceDirective directive) implements TreeMessage {}
 
+  /** Down: the value of {@link SourceDirective#catchingUp}, for all tasks. */
+  record CatchUp(boolean required) implements TreeMessage {}
+
   /** Up: the sender's whole subtree has published the checkpoint's output. */
   record Published(long checkpointId) implements TreeMessage {}
 

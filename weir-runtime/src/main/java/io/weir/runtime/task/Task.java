@@ -33,6 +33,9 @@ public final class Task {
   /** Also bounds a slice under a simulated clock, which stands still. */
   private static final int MAX_STEPS_PER_SLICE = 256;
 
+  /** The leader repeats that a region must catch up. Without it, the budgets apply again. */
+  private static final long CATCH_UP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final TaskSetup setup;
   private final Scheduler scheduler;
   private final TaskSignals signals;
@@ -50,6 +53,7 @@ public final class Task {
   private boolean backpressured;
   private boolean inputWaited;
   private boolean hasWorked;
+  private long catchUpEndNanos;
   private long busyNanos;
   private long backpressuredNanos;
 
@@ -109,6 +113,12 @@ public final class Task {
     requireNonNull(chain.source).applyDirective(directive);
   }
 
+  /** See {@link TaskSignals#isCatchingUp}. */
+  public void setCatchingUp(boolean catchingUp) {
+    signals.setCatchingUp(catchingUp);
+    catchUpEndNanos = scheduler.getNanoTime() + CATCH_UP_TIMEOUT_NANOS;
+  }
+
   /** See {@link io.weir.protocol.job.JobHost#throttleTasks}. */
   public void throttleTask(double share) {
     pacer.setDutyCycle(share);
@@ -146,6 +156,9 @@ public final class Task {
 
   /** Works for about a millisecond. Returns true if more work is ready. */
   boolean runSlice(long sliceStartNanos) {
+    if (signals.isCatchingUp() && sliceStartNanos - catchUpEndNanos > 0) {
+      signals.setCatchingUp(false);
+    }
     chain.outputEdges.values().forEach(OutputEdge::pollLog);
     boolean worked;
     int stepCount = 0;

@@ -341,6 +341,13 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   @Override
+  public void setCatchingUp(boolean catchingUp) {
+    slots
+        .values()
+        .forEach(slot -> slot.actor.executeAction(task -> task.setCatchingUp(catchingUp)));
+  }
+
+  @Override
   public void directSource(SourceDirective directive) {
     int vertexIndex = deployment.plan().findVertex(directive.sourceId());
     slots.forEach(

@@ -43,6 +43,7 @@ public final class AsyncOperator implements Operator {
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
 
   private final int maxCallCount;
+  private final long maxWaitingBytes;
   private long callBytes;
   private long inputTime = Times.UNKNOWN;
 
@@ -56,11 +57,14 @@ public final class AsyncOperator implements Operator {
     inputs = new PendingInputs(context, records -> stampRule.apply(resets.limitLogTimes(records)));
     runner = new CallRunner(context, map.function(), map.options(), setup.createValueCodec(0));
     maxCallCount = MAX_CALLS_PER_CONCURRENCY * map.options().concurrency();
+    maxWaitingBytes = context.readMaxWaitingBytes();
   }
 
   @Override
   public boolean acceptsInput(int port) {
-    return signals.isDraining() || (!inputs.hasUnstartedRecord() && canStartCall());
+    return signals.isDraining()
+        || (signals.isCatchingUp() && inputs.getByteCount() < maxWaitingBytes)
+        || (!inputs.hasUnstartedRecord() && canStartCall());
   }
 
   @Override

@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Markers, credits and recovery](checkpoint-protocol.md)
 - [When to checkpoint, and how much to fire](pacing.md)
+- [Bounding a channel in its consumer's time](drain-limit.md)
 - [Checkpoint regions](regions.md)
 - [A Kafka topic as the durable write of a small region](checkpoint-log.md)
 - [Cheap commits](commit-path.md)

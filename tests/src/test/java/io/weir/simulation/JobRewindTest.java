@@ -380,6 +380,9 @@ final class JobRewindTest {
     }
     scenario.submitJob(Map.of("fails", "true"));
     scenario.advanceClock(10_000);
+    // An attempt that commits between the preview and the rewind would give them different bases.
+    var errors = scenario.cluster.getLastRecord().errors();
+    scenario.waitUntil(() -> !scenario.cluster.getLastRecord().errors().equals(errors));
 
     String predictedRefusal = previewRewind((int) scenario.acknowledgedOffset, Map.of()).refusal();
     CompletableFuture<?> rewind = rewindJob((int) scenario.acknowledgedOffset, Map.of(), false);

@@ -122,6 +122,8 @@ final class SinkMatchingPropertyTest {
     completeCall(original, leader -> leader.updateJob("job", spec -> spec));
     runFor(3000);
     completeCall(original, leader -> leader.stopJob("job"));
+    // The stop returns before its workers have ended their retries.
+    runFor(1000);
     Arrays.fill(production.outageEndMillis, 0);
     production.publishingShardCount = 1;
     assertThat(restoreJob(successor, savepoints.getLast(), Map.of())).isTrue();

@@ -14,6 +14,9 @@ final class CreditAccount {
   private long grantedLimit;
   private int grantedWindowBytes;
 
+  /** The sender may have used this limit before a lower one reached it. */
+  private long maxGrantedLimit;
+
   /** False if the sender may be waiting for a grant, according to its latest frame. */
   private boolean senderHasSpareCredit;
 
@@ -26,12 +29,12 @@ final class CreditAccount {
   int chargeFrame(byte[] frame) {
     int creditBytes = Frames.getCost(frame.length);
     receivedCredit += creditBytes;
-    if (receivedCredit > grantedLimit) {
+    if (receivedCredit > maxGrantedLimit) {
       throw new IllegalStateException(
           "receivedCredit="
               + receivedCredit
               + " exceeds grantedLimit="
-              + grantedLimit
+              + maxGrantedLimit
               + " on "
               + context.id());
     }
@@ -55,7 +58,18 @@ final class CreditAccount {
     }
   }
 
+  /** Lowers the limit at once if the last grant has more than twice {@code windowBytes}. */
+  void limitWindow(int windowBytes) {
+    if (grantedLimit - consumedCredit > 2L * windowBytes) {
+      grantedWindowBytes = windowBytes;
+      grantedLimit = consumedCredit + windowBytes;
+      senderHasSpareCredit = false;
+      sendGrant();
+    }
+  }
+
   private void sendGrant() {
+    maxGrantedLimit = Math.max(maxGrantedLimit, grantedLimit);
     byte[] frame = Frames.createGrant(context.id(), grantedLimit, grantedWindowBytes);
     deferral.markFrame(frame, senderHasSpareCredit && deferral.coversBatches());
     // On shared memory, this pair of calls wakes the peer without this worker's network thread.

@@ -29,6 +29,8 @@ public final class CreditWindow {
   private final LongSupplier memoryBytes;
   private final int transportMaxBytes;
   private final long queueNanos;
+  private final DrainLimit drainLimit;
+  private boolean hasDrainLimit = true;
   private int slowConsumerBytes = SLOW_CONSUMER_BYTES;
   private int maxBytes;
   private int windowBytes;
@@ -45,6 +47,7 @@ public final class CreditWindow {
   /** Creates the window of {@code channelCount} channels that share {@code memoryBytes}. */
   public CreditWindow(LongSupplier memoryBytes, int channelCount, boolean spansHosts) {
     this.channelCount = Math.max(1, channelCount);
+    this.drainLimit = new DrainLimit(this.channelCount);
     this.memoryBytes = memoryBytes;
     this.transportMaxBytes = spansHosts ? NETWORK_MAX_BYTES : MAX_BYTES;
     this.queueNanos = spansHosts ? NETWORK_QUEUE_NANOS : QUEUE_NANOS;
@@ -54,9 +57,9 @@ public final class CreditWindow {
 
   /**
    * Accounts for time in which the task was busy or backpressured. Idle time does not lower its
-   * rate.
+   * rate. Returns true if the channels must call {@link InputChannel#revokeExcessCredit}.
    */
-  public void addActiveTime(long nanos) {
+  public boolean addActiveTime(long nanos) {
     updateMaxBytes();
     sampleNanos += nanos;
     if (sampleNanos >= SAMPLE_NANOS) {
@@ -71,6 +74,17 @@ public final class CreditWindow {
           Math.clamp(
               sampleBytes * queueNanos / SAMPLE_NANOS / channelCount / 2, windowBytes, maxBytes);
     }
+    return hasDrainLimit && drainLimit.addActiveTime(nanos);
+  }
+
+  /** Returns the task's rate in its last second of activity, or -1 if that is not measured. */
+  public long getBytesPerSecond() {
+    return drainLimit.getBytesPerSecond();
+  }
+
+  /** Declares, before the first grant, that the task only stores its input, as a sink does. */
+  public void removeDrainLimit() {
+    hasDrainLimit = false;
   }
 
   /** Declares, before the first grant, that each record causes the call of a service. */
@@ -89,13 +103,6 @@ public final class CreditWindow {
     reserveBytes = Math.min(reserveBytes, 2 * reservedBytes);
   }
 
-  /** Returns true if the reserve takes a frame, whose credit then returns at once. */
-  boolean reserveFrame(int creditBytes) {
-    boolean reserved = reservedBytes + creditBytes <= reserveBytes;
-    reservedBytes += reserved ? creditBytes : 0;
-    return reserved;
-  }
-
   private void updateMaxBytes() {
     maxBytes = Math.clamp(memoryBytes.getAsLong() / channelCount, MIN_BYTES, transportMaxBytes);
     windowBytes = Math.min(windowBytes, maxBytes);
@@ -111,13 +118,28 @@ public final class CreditWindow {
    * producer with a frequent key has credit for as long as the others.
    */
   final class Share {
+    private final DrainLimit.Counter drainCounter = drainLimit.new Counter();
     private long sampleStartBytes = consumedBytes;
     private long channelBytes;
 
     /** The channel's rate divided by the mean of all channels. */
     private double weight = 1;
 
+    /**
+     * Returns true if the reserve takes a frame that stands for {@code byteCount} of input. Its
+     * credit then returns at once.
+     */
+    boolean reserveFrame(int byteCount) {
+      if (reservedBytes + byteCount > reserveBytes) {
+        return false;
+      }
+      reservedBytes += byteCount;
+      drainCounter.addBytes(byteCount);
+      return true;
+    }
+
     void addConsumedBytes(int byteCount) {
+      drainCounter.addBytes(byteCount);
       sampleBytes += byteCount;
       consumedBytes += byteCount;
       channelBytes += byteCount;
@@ -129,6 +151,14 @@ public final class CreditWindow {
       }
     }
 
+    /** Returns the input that the channel may hold, by the time that its consumption takes. */
+    int getDrainLimitBytes() {
+      return hasDrainLimit
+          ? Math.clamp(drainCounter.getLimitBytes(), MIN_BYTES, Integer.MAX_VALUE)
+          : Integer.MAX_VALUE;
+    }
+
+    /** Returns the window without regard to {@link #getDrainLimitBytes}. */
     int getWindowBytes() {
       return (int) Math.clamp(weight * targetBytes, windowBytes, maxBytes);
     }

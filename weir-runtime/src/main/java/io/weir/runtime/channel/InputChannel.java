@@ -19,7 +19,6 @@ public final class InputChannel {
   private static final int NO_MARKER = -1;
 
   private final ChannelContext context;
-  private final CreditWindow window;
   private final CreditWindow.Share share;
   private final CreditAccount credit;
   private final FrameQueue queue;
@@ -38,7 +37,6 @@ public final class InputChannel {
 
   public InputChannel(ChannelContext context, CreditWindow window) {
     this.context = context;
-    this.window = window;
     this.share = window.new Share();
     this.credit = new CreditAccount(context);
     this.queue = new FrameQueue(context.storage());
@@ -54,7 +52,7 @@ public final class InputChannel {
   public void acceptFrame(byte[] bytes) {
     var frame = new QueuedFrame(FrameCompressor.decompressFrame(bytes));
     frame.creditBytes = credit.chargeFrame(frame.getBytes());
-    if (window.reserveFrame(frame.creditBytes)) {
+    if (share.reserveFrame(frame.creditBytes + LogReferences.getBatchLength(frame.getBytes()))) {
       returnCredit(frame.creditBytes);
       frame.creditBytes = 0;
     }
@@ -73,6 +71,11 @@ public final class InputChannel {
       framesBeforeMarker = queue.getFrameCount();
     }
     recordedFrames = null;
+  }
+
+  /** Takes back credit that was granted while the task was much faster. */
+  public void revokeExcessCredit() {
+    credit.limitWindow(computeMaxWindowBytes());
   }
 
   /** Returns true if everything before the marker has been consumed. */
@@ -204,7 +207,11 @@ public final class InputChannel {
   }
 
   private void returnCredit(int creditBytes) {
-    int maxWindowBytes = context.log() == null ? Integer.MAX_VALUE : LogReferences.MAX_WINDOW_BYTES;
-    credit.returnCredit(creditBytes, Math.min(share.getWindowBytes(), maxWindowBytes));
+    credit.returnCredit(creditBytes, Math.min(share.getWindowBytes(), computeMaxWindowBytes()));
+  }
+
+  private int computeMaxWindowBytes() {
+    int limitBytes = share.getDrainLimitBytes();
+    return context.log() == null ? limitBytes : LogReferences.computeWindowBytes(limitBytes);
   }
 }

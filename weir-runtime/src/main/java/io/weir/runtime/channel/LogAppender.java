@@ -16,13 +16,12 @@ final class LogAppender {
 
   private final ChannelContext context;
   private final EdgeLog log;
-  private final int maxPendingBytes;
+  private int maxPendingBytes;
   final FrameQueue pending;
 
-  LogAppender(ChannelContext context, EdgeLog log, int batchBytes) {
+  LogAppender(ChannelContext context, EdgeLog log) {
     this.context = context;
     this.log = log;
-    this.maxPendingBytes = MAX_PENDING_BATCHES * batchBytes;
     this.pending = new FrameQueue(context.storage());
   }
 
@@ -33,6 +32,12 @@ final class LogAppender {
             : List.of(frame)) {
       pending.addSpillable(new QueuedFrame(part));
     }
+  }
+
+  /** Lets a quarter as many batches wait for their appends as the window has references. */
+  void limitPendingBytes(int batchBytes, int windowBytes) {
+    maxPendingBytes =
+        batchBytes * Math.clamp(windowBytes / LogReferences.COST / 4, 1, MAX_PENDING_BATCHES);
   }
 
   boolean isFull() {

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** Creates and resolves REFERENCE frames, which stand for a frame in the edge's log. */
 final class LogReferences {
   /** Credit pays only for references, so this window lets the writer lead by 315 batches. */
-  static final int MAX_WINDOW_BYTES = 32 * 1024;
+  private static final int MAX_WINDOW_BYTES = 32 * 1024;
+
+  /** Below this window, a batch is a quarter of the window, as on any other channel. */
+  static final int FULL_BATCH_WINDOW_BYTES = 16 * 1024;
 
   private static final int POSITION = Frames.BODY;
   private static final int BATCH_LENGTH = POSITION + Long.BYTES;
@@ -16,7 +19,21 @@ final class LogReferences {
   /** The batch's CRC-32C. A reference in a checkpoint of format version 1 ends before it. */
   private static final int BATCH_CHECKSUM = BATCH_LENGTH + Integer.BYTES;
 
+  /** The credit of one reference. */
+  static final int COST = Frames.getCost(BATCH_CHECKSUM + Integer.BYTES);
+
   private LogReferences() {}
+
+  /** Returns the window whose references stand for about {@code batchBytes} in all. */
+  static int computeWindowBytes(int batchBytes) {
+    return Math.clamp(
+        (long) Math.sqrt(4.0 * COST * batchBytes), CreditWindow.MIN_BYTES, MAX_WINDOW_BYTES);
+  }
+
+  /** Returns the length of the batch that {@code frame} refers to, or 0 for another type. */
+  static int getBatchLength(byte[] frame) {
+    return Frames.getType(frame) == Frames.REFERENCE ? Bytes.getInt(frame, BATCH_LENGTH) : 0;
+  }
 
   static byte[] createReference(ChannelId channel, long position, byte[] batch) {
     byte[] frame = Frames.createFrame(channel, Frames.REFERENCE, BATCH_CHECKSUM + Integer.BYTES);

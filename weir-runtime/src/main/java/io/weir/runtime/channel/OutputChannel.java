@@ -16,6 +16,9 @@ public final class OutputChannel {
   private static final byte[] NO_FRONTIER = new byte[0];
   private static final int MIN_BATCH_BYTES = 256;
 
+  /** A large frame is first split for this window, since a smaller one usually grows meanwhile. */
+  private static final int MIN_SPLIT_WINDOW_BYTES = 16 * 1024;
+
   /** What {@link #flushProgress} queues without credit. */
   public enum FlushMode {
     /** Nothing, and what it sends may wait for a tick. */
@@ -46,11 +49,10 @@ public final class OutputChannel {
   public OutputChannel(ChannelContext context, int maxBatchBytes) {
     this.context = context;
     this.maxBatchBytes = Math.max(MIN_BATCH_BYTES, maxBatchBytes);
-    this.batchLimit = this.maxBatchBytes;
     this.unsent = new FrameQueue(context.storage());
     this.deferral = new FrameDeferral(context, FrameDeferral.MAX_LINK_DELAY_NANOS / 8);
-    this.appender =
-        context.log() == null ? null : new LogAppender(context, context.log(), this.maxBatchBytes);
+    this.appender = context.log() == null ? null : new LogAppender(context, context.log());
+    updateBatchLimit(CreditWindow.MIN_BYTES);
   }
 
   /** Returns the buffer that records are appended to. */
@@ -101,9 +103,7 @@ public final class OutputChannel {
   public void acceptGrant(byte[] frame) {
     creditLimit = Bytes.getLong(frame, Frames.BODY);
     windowBytes = Bytes.getInt(frame, Frames.BODY + Long.BYTES);
-    if (appender == null) {
-      batchLimit = Math.clamp(windowBytes / 4, MIN_BATCH_BYTES, maxBatchBytes);
-    }
+    updateBatchLimit(windowBytes);
     sendFrames();
   }
 
@@ -179,7 +179,9 @@ public final class OutputChannel {
   }
 
   public long getUsedCreditBytes() {
-    return blocked ? windowBytes : Math.max(0, windowBytes - (creditLimit - sentCredit));
+    return blocked
+        ? windowBytes
+        : Math.clamp(windowBytes - (creditLimit - sentCredit), 0, windowBytes);
   }
 
   public String getTransportName() {
@@ -257,8 +259,22 @@ public final class OutputChannel {
     }
   }
 
+  private void updateBatchLimit(int grantedWindowBytes) {
+    batchLimit =
+        appender != null && grantedWindowBytes >= LogReferences.FULL_BATCH_WINDOW_BYTES
+            ? maxBatchBytes
+            : Math.min(grantedWindowBytes / 4, maxBatchBytes);
+    if (appender != null) {
+      appender.limitPendingBytes(batchLimit, grantedWindowBytes);
+    }
+  }
+
   private void splitFirstFrame() {
-    int maxLength = windowBytes / 2 - Frames.OVERHEAD_BYTES;
+    int splitWindowBytes =
+        unsent.getFirst().length > MIN_SPLIT_WINDOW_BYTES
+            ? Math.max(windowBytes, MIN_SPLIT_WINDOW_BYTES)
+            : windowBytes;
+    int maxLength = splitWindowBytes / 2 - Frames.OVERHEAD_BYTES;
     List<byte[]> fragments = Fragments.splitFrame(context.id(), unsent.takeFirst(), maxLength);
     for (int index = fragments.size() - 1; index >= 0; index--) {
       var fragment = new QueuedFrame(fragments.get(index));

@@ -3,6 +3,7 @@ package io.weir.runtime.task;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.graph.Operation;
+import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.CreditWindow;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.InputChannel;
@@ -55,6 +56,7 @@ final class InputGate {
   private @Nullable InputChannel slowestChannel;
 
   private final @Nullable StoredWatermarks watermarks;
+  private final StoredInputRate restoredRate;
   private int markerCount;
 
   InputGate(TaskSetup setup) {
@@ -76,7 +78,11 @@ final class InputGate {
         instanceof Operation.MapAsync) {
       window.adaptToCalls();
     }
-    window.openReserve(setup.reserveBytes());
+    if (setup.context().vertex().kind() == JobPlan.VertexKind.SINK) {
+      window.removeDrainLimit();
+    }
+    restoredRate = StoredInputRate.restoreRate(setup.context().restored());
+    window.openReserve(restoredRate.limitReserveBytes(setup.reserveBytes()));
     watermarks = StoredWatermarks.restoreWatermarks(setup);
     cursor = new RecordCursor(setup.context().record());
     for (int index : edgeIndexes) {
@@ -245,6 +251,9 @@ final class InputGate {
   }
 
   void writeSnapshot(SnapshotWriter snapshot, long outputWatermark) {
+    long bytesPerSecond = channels.isEmpty() ? -1 : window.getBytesPerSecond();
+    (bytesPerSecond < 0 ? restoredRate : new StoredInputRate(bytesPerSecond))
+        .writeSnapshot(snapshot);
     if (watermarks != null) {
       watermarks.writeSnapshot(snapshot, outputWatermark);
     }
@@ -255,7 +264,9 @@ final class InputGate {
   }
 
   void addActiveTime(long nanos) {
-    window.addActiveTime(nanos);
+    if (window.addActiveTime(nanos)) {
+      channels.forEach(InputChannel::revokeExcessCredit);
+    }
   }
 
   long getRecordCount() {

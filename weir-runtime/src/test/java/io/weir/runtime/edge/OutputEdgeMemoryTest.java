@@ -13,6 +13,9 @@ import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
+import io.weir.runtime.channel.ChannelId;
+import io.weir.runtime.channel.Frames;
+import io.weir.runtime.channel.OutputChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +36,7 @@ final class OutputEdgeMemoryTest {
   /** Each change of the accumulator's length leaves an unused entry in the combiner's array. */
   @Test
   void flushesAFullCombinerWhoseBatchesNeverFill() {
-    OutputEdge edge = createEdge(WINDOW_EDGE);
+    OutputEdge edge = allowFullBatches(createEdge(WINDOW_EDGE));
     for (int checkpoint = 0; checkpoint < 1000; checkpoint++) {
       edge.accept("x".repeat(400 + checkpoint % 2));
       edge.prepareSnapshot(false);
@@ -44,7 +47,7 @@ final class OutputEdgeMemoryTest {
   @ParameterizedTest
   @CsvSource({"2, false", "10, true"})
   void keepsALargeCombinerAtASnapshotOnlyIfKeysRepeatOften(int recordsPerKey, boolean expected) {
-    OutputEdge edge = createEdge(WINDOW_EDGE, 16 << 20);
+    OutputEdge edge = allowFullBatches(createEdge(WINDOW_EDGE, 16 << 20));
     long initialBytes = edge.estimateOutputBytes();
     int keyCount = 10_000;
 
@@ -120,6 +123,14 @@ final class OutputEdgeMemoryTest {
 
     assertThat(bufferLengths).isEmpty();
     assertThat(edge.estimateOutputBytes() - initialBytes).isEqualTo(40_000 + Integer.BYTES);
+  }
+
+  /** Grants a large window, and no credit. */
+  private static OutputEdge allowFullBatches(OutputEdge edge) {
+    for (OutputChannel channel : edge.channels) {
+      channel.acceptGrant(Frames.createGrant(new ChannelId(1, 1, 0, 0, 0), 0, 1 << 20));
+    }
+    return edge;
   }
 
   /** Edge {@code edgeIndex} starts at the vertex with the same index. */

@@ -1,0 +1,15 @@
+# An overloaded job could not be rescaled
+
+**Found by** independent testing of c5f77139.
+
+**Symptom.** With a function of 250 ms per record and a faster input, each rescale and update was refused after 60 s. A stop or a savepoint kept records in its channels, and so its parallelism.
+
+**Cause.** The channels were bounded in bytes only, and held minutes of work.
+
+**Fix.** [The drain limit](../drain-limit.md).
+
+**Test.** `OverloadedJobTest`, whose 12 cases failed before.
+
+**Open.** Work that is already queued cannot be revoked: the results of one call, records that a join releases together, and a window that a backlog had filled before the function became slow. Each channel also holds at least a few records. If that exceeds 60 s, an update is refused until the job has processed it. Commits continue.
+
+**Cost.** See the drain limit.

@@ -7,3 +7,12 @@
 - **Rejected.** Making each operator resumable: the caught failure can belong to another record of its batch, so the function would still treat the wrong one.
 - **Test.** `CaughtExceptionTest`, with four kinds of catching function and four of failing operator.
 - **Cost.** A function can no longer catch the exception of a later `map`. `emit` has a handler, and no further instruction on its normal path.
+
+## Between the failure and the next step
+
+- **Found by** independent testing of that fix.
+- **Symptom.** With `withSpeculation`, a job continued without the failed window's result. After a caught failure of a codec, the next task failed on a corrupt frame, and named a valid record.
+- **Cause.** A speculative step discarded the failure of a real call in the same slice. An edge also kept sending its batch, which had part of the failed record.
+- **Fix.** A speculative step first throws an earlier failure. An edge sends no batch while its task keeps one.
+- **Test.** `SpeculationInterleavingTest.keepsTheCaughtFailureOfAnEarlierCall` and `KeptFailureTest`.
+- **Cost.** One comparison for each batch, flush and speculative step.

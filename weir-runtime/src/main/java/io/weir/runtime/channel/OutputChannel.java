@@ -200,6 +200,10 @@ public final class OutputChannel {
     queueBatch(time, deferral.coversBatches());
   }
 
+  public void discardBatch() {
+    batch.setPosition(Frames.RECORDS);
+  }
+
   private void queueBatch(long time, boolean canWait) {
     int recordsEnd = batch.getPosition();
     if (frontierChanged) {

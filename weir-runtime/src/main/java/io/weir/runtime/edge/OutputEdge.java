@@ -17,6 +17,7 @@ import io.weir.runtime.channel.OutputChannel.FlushMode;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.VersionOrder;
+import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
@@ -74,6 +75,9 @@ public abstract class OutputEdge implements Consumer<Object> {
   /** True for a sink whose records wait for no progress. */
   private final boolean onlyReportsProgress;
 
+  /** While it keeps a failure, a batch can contain part of a record, so none is sent. */
+  private final CurrentRecord taskRecord;
+
   private final Scheduler scheduler;
   private long nextReportNanos;
   private long recordCount;
@@ -93,6 +97,7 @@ public abstract class OutputEdge implements Consumer<Object> {
             && !carriesFrontier
             && !carriesStamps
             && !VersionOrder.needsLogTimeOrder(setup.graph(), edge.targetVertex());
+    taskRecord = setup.context().record();
     scheduler = setup.context().scheduler();
     nextReportNanos = scheduler.getNanoTime();
     channels = new OutputChannel[setup.getTargetVertex().parallelism()];
@@ -203,6 +208,10 @@ public abstract class OutputEdge implements Consumer<Object> {
   /** Completes the append of a record to the batch of {@code channel}. */
   final void finishRecord(OutputChannel channel) {
     if (channel.isBatchFull()) {
+      if (taskRecord.hasKeptFailure()) {
+        channel.discardBatch();
+        taskRecord.throwKeptFailure();
+      }
       int batchBytes = channel.getBatch().getPosition();
       if (batchBytes > MAX_RECORD_BYTES) {
         throw new IllegalArgumentException(
@@ -238,6 +247,7 @@ public abstract class OutputEdge implements Consumer<Object> {
   }
 
   private void flushChannels(FlushMode mode) {
+    taskRecord.throwKeptFailure();
     boolean beforeMarker = mode != FlushMode.WITHIN_CREDIT;
     long time = getTime();
     if (carriesStamps || (carriesFrontier && (beforeMarker || updatesFrontierBetweenMarkers()))) {
@@ -279,6 +289,7 @@ public abstract class OutputEdge implements Consumer<Object> {
    * may be deferred.
    */
   public final boolean flushWithoutMarker(boolean releaseAll, boolean canWait) {
+    taskRecord.throwKeptFailure();
     try {
       if (releaseAll) {
         prepareSnapshot(true);

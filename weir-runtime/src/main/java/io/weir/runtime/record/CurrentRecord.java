@@ -57,6 +57,10 @@ public class CurrentRecord implements RecordContext {
     }
   }
 
+  public final boolean hasKeptFailure() {
+    return failure != null;
+  }
+
   /** Throws the kept failure, if any, and returns to its position. */
   public final void throwKeptFailure() {
     if (failure instanceof Failure kept) {

@@ -153,6 +153,8 @@ final class SegmentBuilder {
   }
 
   private Progress runCalls(Segment current) {
+    // Only a failure of the following calls may be discarded.
+    setup.context().record().throwKeptFailure();
     setup.context().record().setDerived(window.end() - 1, window.end() - 1);
     capture.startCapture();
     functionContext.deferWrites(writes);

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.window;
 import static io.weir.runtime.TestTasks.createStub;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.Aggregation;
 import io.weir.api.EventTime;
@@ -58,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Puts records, snapshots and restores between any two steps of a speculation and of its release.
@@ -169,6 +171,39 @@ final class SpeculationInterleavingTest {
         assertThat(releasedCount).isPositive();
       }
       assertThat(backend.getMemory().getTransientBytes()).isZero();
+    }
+  }
+
+  /**
+   * A slice can end with a function that has caught a failure, and then take a speculative step.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsTheCaughtFailureOfAnEarlierCall(int earlierStepCount) throws IOException {
+    random = new Random(earlierStepCount);
+    keyCount = 4000;
+    bufferBytes = 128 * 1024;
+    try (var scheduler = new ThreadScheduler("state", 1)) {
+      storage =
+          new StateBackend(new MemoryStore(() -> {}), directory, AMPLE_STATE_BYTES, 0, scheduler)
+              .openJob("job");
+      store = storage.openKeyedStore(KeyGroupRange.ALL, List.of(), "task");
+      openOperator();
+      operator.advanceTime(0, LATENESS_MILLIS);
+      addRecords(0, keyCount);
+      for (int step = 0; step < earlierStepCount; step++) {
+        runStep();
+      }
+      var failure = new IllegalStateException("caught failure");
+      current.keepFailure(failure);
+      assertThatThrownBy(
+              () -> {
+                runStep();
+                current.throwKeptFailure();
+              })
+          .isSameAs(failure);
+      operator.close();
+      store.close();
     }
   }
 

@@ -6,6 +6,7 @@ import io.weir.api.function.ProcessFunction;
 import io.weir.api.function.TemporalJoinFunction;
 import io.weir.api.graph.Input;
 import io.weir.api.graph.Key;
+import io.weir.api.graph.MergeException;
 import io.weir.api.graph.Operation;
 import io.weir.api.state.StateSpec;
 import io.weir.api.state.ValueSpec;
@@ -77,10 +78,15 @@ public final class KeyedStream<K, T> {
           ValueState<A> state = context.getState(spec);
           A previous = state.get();
           A addition = aggregation.createAccumulator().apply(value, context);
-          A accumulator =
-              previous == null
-                  ? addition
-                  : aggregation.mergeAccumulators().apply(previous, addition);
+          A accumulator;
+          try {
+            accumulator =
+                previous == null
+                    ? addition
+                    : aggregation.mergeAccumulators().apply(previous, addition);
+          } catch (RuntimeException | AssertionError failure) {
+            throw new MergeException(failure);
+          }
           state.set(accumulator);
           context.emit(createResult.apply(context.getKey(), accumulator));
         },

@@ -1,5 +1,6 @@
 package io.weir.runtime.combine;
 
+import io.weir.api.graph.MergeException;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
@@ -97,7 +98,13 @@ final class AccumulatorTable {
     byte[] array = entries.getArray();
     int valueStart = start + KEY + Bytes.getInt(array, start + KEY_LENGTH);
     int valueLength = Bytes.getInt(array, start + VALUE_LENGTH);
-    if (!merger.mergeAccumulator(array, valueStart, valueLength, accumulator, merged)) {
+    boolean keptLength;
+    try {
+      keptLength = merger.mergeAccumulator(array, valueStart, valueLength, accumulator, merged);
+    } catch (RuntimeException | AssertionError failure) {
+      throw new MergeException(failure);
+    }
+    if (!keptLength) {
       // A value that changes its length moves, and leaves the complement of that length behind.
       slots.setValue(findSlot(hash, paneStart, keys, keyIndex), hash, entries.getPosition());
       Bytes.putInt(array, start + VALUE_LENGTH, ~valueLength);

@@ -2,6 +2,7 @@ package io.weir.runtime.combine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.graph.MergeException;
 import io.weir.runtime.record.Origins;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ final class DirectMappedKeyCache extends HotKeyCache {
         origins[index] = Origins.NONE;
       }
       Object stored = requireNonNull(accumulators[index]);
-      Object merged = mergeAccumulators.apply(stored, accumulator);
+      Object merged = mergeEntry(stored, accumulator);
       // A minimum or maximum rarely changes, which spares the collector's write barrier.
       if (merged != stored) {
         accumulators[index] = merged;
@@ -76,6 +77,15 @@ final class DirectMappedKeyCache extends HotKeyCache {
       evictEntry(usedIndexes[position]);
     }
     usedCount = 0;
+  }
+
+  /** Each copy of this class has its own call of the merge function. */
+  private Object mergeEntry(Object left, Object right) {
+    try {
+      return requireNonNull(mergeAccumulators.apply(left, right), "accumulator is null");
+    } catch (RuntimeException | AssertionError failure) {
+      throw new MergeException(failure);
+    }
   }
 
   private void replaceEntry(int index, int hash, Object key, Object accumulator, long timestamp) {

@@ -3,6 +3,7 @@ package io.weir.runtime.combine;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.NoKey;
+import io.weir.api.graph.MergeException;
 import io.weir.runtime.record.Origins;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,7 @@ final class SingleKeyCache extends HotKeyCache {
     Object accumulator = createAccumulator.apply(value, record);
     long timestamp = record.timestamp;
     if (stored != null && timestamp >= paneStart && timestamp < paneEnd) {
-      Object merged =
-          requireNonNull(mergeAccumulators.apply(stored, accumulator), "accumulator is null");
+      Object merged = mergeEntry(stored, accumulator);
       if (merged != stored) {
         stored = merged;
       }
@@ -44,6 +44,15 @@ final class SingleKeyCache extends HotKeyCache {
     if (stored != null) {
       writeEntry(NoKey.INSTANCE, stored, firstTimestamp, firstTimestamp, origin, offset);
       stored = null;
+    }
+  }
+
+  /** Each copy of this class has its own call of the merge function. */
+  private Object mergeEntry(Object left, Object right) {
+    try {
+      return requireNonNull(mergeAccumulators.apply(left, right), "accumulator is null");
+    } catch (RuntimeException | AssertionError failure) {
+      throw new MergeException(failure);
     }
   }
 

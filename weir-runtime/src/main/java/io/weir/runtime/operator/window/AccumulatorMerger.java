@@ -1,6 +1,9 @@
 package io.weir.runtime.operator.window;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.api.Aggregation;
+import io.weir.api.graph.MergeException;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
@@ -33,18 +36,31 @@ final class AccumulatorMerger implements MergeOperator {
     this.merger = MERGERS.get(aggregation.type());
   }
 
+  /** Calls {@code mergeAccumulators}, and throws its failure as a {@link MergeException}. */
+  static Object mergeObjects(BinaryOperator<Object> mergeAccumulators, Object left, Object right) {
+    try {
+      return requireNonNull(mergeAccumulators.apply(left, right), "accumulator is null");
+    } catch (RuntimeException | AssertionError failure) {
+      throw new MergeException(failure);
+    }
+  }
+
   @Override
   public boolean mergeInPlace(ValueView stored, byte[] array, int start) {
-    return array[start] == currentSchema
-        && stored.getByte(0) == currentSchema
-        && merger.mergeEncoded(stored, 1, array, start + 1, mergeAccumulators);
+    try {
+      return array[start] == currentSchema
+          && stored.getByte(0) == currentSchema
+          && merger.mergeEncoded(stored, 1, array, start + 1, mergeAccumulators);
+    } catch (RuntimeException | AssertionError failure) {
+      throw new MergeException(failure);
+    }
   }
 
   @Override
   public void mergeValues(ByteWriter stored, ByteReader addition) {
     byte[] array = stored.getArray();
     Object value = codec.readValue(new ByteReader(array).wrapRange(array, 0, stored.getPosition()));
-    Object merged = mergeAccumulators.apply(value, codec.readValue(addition));
+    Object merged = mergeObjects(mergeAccumulators, value, codec.readValue(addition));
     stored.setPosition(0);
     codec.writeValue(merged, stored);
     currentSchema = stored.getArray()[0];

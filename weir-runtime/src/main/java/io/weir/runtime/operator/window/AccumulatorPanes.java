@@ -72,7 +72,10 @@ final class AccumulatorPanes implements Panes {
   @Override
   public void loadEntry(int port, ByteReader value) {
     Object addition = codec.readValue(value);
-    accumulator = accumulator == null ? addition : mergeAccumulators.apply(accumulator, addition);
+    accumulator =
+        accumulator == null
+            ? addition
+            : AccumulatorMerger.mergeObjects(mergeAccumulators, accumulator, addition);
   }
 
   @Override

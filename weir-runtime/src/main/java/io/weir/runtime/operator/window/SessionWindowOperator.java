@@ -140,7 +140,7 @@ final class SessionWindowOperator extends TimerOperator {
     return new Part(
         Math.min(left.firstTimestamp(), right.firstTimestamp()),
         Math.max(left.lastTimestamp(), right.lastTimestamp()),
-        mergeAccumulators.apply(left.accumulator(), right.accumulator()));
+        AccumulatorMerger.mergeObjects(mergeAccumulators, left.accumulator(), right.accumulator()));
   }
 
   private @Nullable Part readPart(long pane, StateKey key) {

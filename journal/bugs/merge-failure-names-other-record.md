@@ -16,4 +16,4 @@
 - **Fix.** Every call of a merge function throws its failure as a `MergeException`: in the key caches, the combiner, the windows and the running `aggregate` and `reduce`. Its report has no `input_position`, and says that the record is unknown. The message keeps the position only to identify the key.
 - **Rejected.** One wrapper around the function: all jobs would share its call site, which the class copies exist to avoid.
 - **Test.** `MergeFailureTest`, with seven kinds of aggregation.
-- **Cost.** The status no longer names a faulty record that happens to be the later operand. A handler adds no instruction to the normal path.
+- **Cost.** The status no longer names a faulty record that happens to be the later operand. `benchmarks/workloads/shuffle/run` with 3 million readings/s of 20,000 meters took 1,001, 771 and 1,069 ms/s, and 984, 1,003 and 1,072 with 0.4.0, on a shared machine.

@@ -44,8 +44,3 @@ Where a refutation can reject a record, it needs four consecutive records too. [
 
 The filter did not get smaller: its files gained about 40 lines, since the waiting refutation and the short logs took more than the exceptions freed. Records that bypass the filter take the same path as before.
 Regions that read a shared source at unequal offsets during the upgrade can decide an ambiguous record between those offsets by different rules.
-
-**Open: a heap at its limit.** The 40 versions of `LargeVersionJob`, 10 MB each, span 40 ms, so their partition now has no log time until its end. No lookup slows their arrival, and the `512m` worker ran out of heap in 4 of 5 runs on a shared machine.
-The one stack that was read is in `InputChannel.collectFragment`, whose buffer is likely held by many of the 16 tasks at once. The source emits the versions one at a time, as before.
-With all versions at one time, and so also without early lookups, the job finished in 2 of 2 runs on 0.4.0 and 1 of 1 with this rule, so the cause is not established.
-The job now declares `withoutJumpConfirmation()`, which restores the timing that the test had. The heap use itself is not fixed.

@@ -40,7 +40,7 @@ public final class LargeVersionJob implements Job {
         .readFrom(
             id,
             FileSource.readOnce(input, FileFormat.ofCsv(Row.class)),
-            EventTime.withBoundedDisorder(Row::id, Duration.ZERO).withoutJumpConfirmation())
+            EventTime.withBoundedDisorder(Row::id, Duration.ZERO))
         .map(PaddedRow.class, row -> new PaddedRow(row.id(), "x".repeat(paddingBytes)))
         .keyBy(Long.class, PaddedRow::id);
   }

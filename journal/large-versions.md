@@ -9,7 +9,7 @@
 | option | verdict |
 | --- | --- |
 | shrink the buffers of the flush after a large entry | Tried before; the worker still ended. |
-| reserve heap across tasks and flushes | Not built: every layer would have to wait for a reservation. |
+| reserve heap across tasks and flushes | Not built for every layer. [Reads of large values](bugs/concurrent-large-reads-exhaust-heap.md) have a reservation. |
 | **store a version above 256 KiB as a reference, with its value in parts** | Chosen. References existed for tied versions. The state now sees no large entry, and an earlier release's value reads as one part. |
 | never cache a decoded value above the budget | Rejected on paper: a hot key would decode its version for each record. The task keeps it behind a soft reference instead. |
 

@@ -185,6 +185,7 @@ public final class InputChannel {
       fragments.spillBeyondWindow(queued, fragments.getByteCount(), share.getWindowBytes());
       return;
     }
+    LargeValueBudget.reserveBytes(totalLength);
     var frame = new ByteWriter(totalLength);
     while (!fragments.isEmpty()) {
       byte[] part = fragments.takeFirst();

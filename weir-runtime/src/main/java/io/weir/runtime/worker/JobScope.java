@@ -3,6 +3,7 @@ package io.weir.runtime.worker;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.concurrent.ThreadScheduler;
 import io.weir.protocol.job.AttemptId;
+import io.weir.runtime.channel.LargeValueBudget;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,8 @@ public final class JobScope implements Scheduler {
   private final AttemptId attemptId;
   private final String threadNameSuffix;
   private final Binding binding = new Binding(this, false);
+  private final LargeValueBudget largeValues =
+      new LargeValueBudget(Runtime.getRuntime().maxMemory());
 
   /** Weak, since scheduled actions keep the scope of a stopped attempt reachable for a time. */
   private volatile WeakReference<Class<?>> jobClass = new WeakReference<>(null);
@@ -120,12 +123,12 @@ public final class JobScope implements Scheduler {
 
   @Override
   public void executeAction(Runnable action) {
-    scheduler.executeAction(() -> runAction(action));
+    scheduler.executeAction(() -> largeValues.runAction(() -> runAction(action)));
   }
 
   @Override
   public void continueAction(Runnable action) {
-    scheduler.continueAction(() -> runAction(action));
+    scheduler.continueAction(() -> largeValues.runAction(() -> runAction(action)));
   }
 
   @Override

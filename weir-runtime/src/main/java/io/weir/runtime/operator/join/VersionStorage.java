@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.record.Times;
 import io.weir.state.ScratchBuffers;
@@ -150,6 +151,7 @@ final class VersionStorage {
     if (!version.isReference()) {
       return version;
     }
+    LargeValueBudget.reserveBytes(version.getReferencedLength());
     var value = new ByteWriter(version.getReferencedLength());
     while (value.getPosition() < version.getReferencedLength()) {
       if (!referencedValues.getValue(0, deriveValueKey(key, version, value.getPosition()), value)) {

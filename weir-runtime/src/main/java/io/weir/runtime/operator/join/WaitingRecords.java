@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.join;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.ResidentBlobs;
 import io.weir.runtime.record.Frontier;
@@ -163,7 +164,9 @@ final class WaitingRecords {
 
   /** A chunk whose read fails stays listed, so that {@link #releaseBlobs} finds it. */
   private void releaseFromFirstChunk(long logTime) {
-    byte[] records = unexamined.getFirst().blob().readBytes();
+    Blob blob = unexamined.getFirst().blob();
+    LargeValueBudget.reserveBytes(blob.getLength());
+    byte[] records = blob.readBytes();
     Chunk chunk = unexamined.removeFirst();
     splitRecords(records, records.length, logTime);
     if (released.getPosition() == 0) {

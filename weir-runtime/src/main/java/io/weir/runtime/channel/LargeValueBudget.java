@@ -1,0 +1,72 @@
+package io.weir.runtime.channel;
+
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the total size of the large values that the concurrent actions of one attempt read into
+ * the heap. The thread count does not limit it, since each overrunning action adds a thread.
+ * Thread-safe.
+ */
+public final class LargeValueBudget {
+  /** A smaller value needs no reservation. */
+  private static final int MIN_VALUE_BYTES = 256 << 10;
+
+  /** An action holds about three copies of a value, and its producer holds further ones. */
+  private static final int HEAP_BYTES_PER_BUDGET_BYTE = 8;
+
+  private static final ThreadLocal<Reservation> RESERVATION =
+      ThreadLocal.withInitial(Reservation::new);
+
+  /** What the current action of a thread has reserved. {@code budget} is null between actions. */
+  private static final class Reservation {
+    @Nullable LargeValueBudget budget;
+    int byteCount;
+  }
+
+  private final int maxBytes;
+  private final Semaphore freeBytes;
+
+  public LargeValueBudget(long heapBytes) {
+    maxBytes = Math.clamp(heapBytes / HEAP_BYTES_PER_BUDGET_BYTE, 1, Integer.MAX_VALUE);
+    freeBytes = new Semaphore(maxBytes, true);
+  }
+
+  /**
+   * Blocks until the current action may read a value of {@code valueBytes}. The action keeps its
+   * largest reservation until it ends, and a value above the budget reserves all of it. The caller
+   * must hold no lock. Has no effect outside {@link #runAction}.
+   */
+  public static void reserveBytes(int valueBytes) {
+    if (valueBytes < MIN_VALUE_BYTES) {
+      return;
+    }
+    Reservation reservation = RESERVATION.get();
+    LargeValueBudget budget = reservation.budget;
+    if (budget != null && Math.min(valueBytes, budget.maxBytes) > reservation.byteCount) {
+      // Actions that waited with a reservation could deadlock.
+      budget.releaseBytes(reservation);
+      reservation.byteCount = Math.min(valueBytes, budget.maxBytes);
+      budget.freeBytes.acquireUninterruptibly(reservation.byteCount);
+    }
+  }
+
+  /** Runs {@code action} on the current thread, and then releases its reservation. */
+  public void runAction(Runnable action) {
+    Reservation reservation = RESERVATION.get();
+    reservation.budget = this;
+    try {
+      action.run();
+    } finally {
+      reservation.budget = null;
+      releaseBytes(reservation);
+    }
+  }
+
+  private void releaseBytes(Reservation reservation) {
+    if (reservation.byteCount > 0) {
+      freeBytes.release(reservation.byteCount);
+      reservation.byteCount = 0;
+    }
+  }
+}

@@ -34,7 +34,7 @@ A rewind would replace right rows by such ones, so after it every lookup without
 
 ## Limits
 
-A replacement that a filter drops or the source rejects leaves no later version, so that lookup stops only between the gaps. Only the next version is examined, so a key's versions must not alternate between partitions.
+A replacement that a filter drops or the source rejects leaves no later version. The join [finds it by the offset of its own version](bugs/dropped-replacement-hides-version.md), and [not if it has none](bugs/unread-key-lacks-version.md). Only the next version is examined, so a key's versions must not alternate between partitions.
 The results of windows over a compacted topic are not checked.
 
 ## Cost
@@ -48,4 +48,4 @@ Without a gap, each lookup has one more comparison, and each fetched batch of ve
 | 0.4.0 | 254, 249, 290 |
 | 68a666c1 | 269, 258, 309 |
 
-The second read after a gap, the comparison of keys and the scan from a transaction marker have not been timed.
+The comparison of offsets and the scan from a transaction marker have not been timed.

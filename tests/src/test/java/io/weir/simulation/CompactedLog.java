@@ -4,6 +4,7 @@ import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.OffsetRange;
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -66,6 +67,14 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
       cleaned.keySet().retainAll(lastOffsets.values());
       cleaned.values().removeIf(entry -> expiresTombstones && entry.id() == TOMBSTONE);
     }
+  }
+
+  /** Removes all entries of {@code key} except the last one. */
+  void compactKey(int key) {
+    TreeMap<Long, Entry> entries = partitions.get(key % PARTITION_COUNT);
+    List<Long> offsets =
+        entries.keySet().stream().filter(offset -> entries.get(offset).key() == key).toList();
+    offsets.subList(0, offsets.size() - 1).forEach(entries::remove);
   }
 
   /** Removes a random prefix. With {@code keepsKeys}, each key keeps its last record. */
@@ -212,13 +221,17 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
         output.reportGaps(
             partition,
             new LogGaps(missing.getFirst(), missing.getLast(), endOffsets[partition], firstOffset));
-        output.reportKeys(
-            partition,
-            startOffsets[partition],
-            partitions.get(partition).values().stream()
-                .filter(entry -> entry.id() >= TOMBSTONE)
-                .map(entry -> new byte[] {(byte) entry.key()})
-                .toList());
+        var boundaries = new ArrayList<Long>();
+        for (long offset = startOffsets[partition]; offset <= firstOffset; offset++) {
+          boolean retained = offset == firstOffset || partitions.get(partition).containsKey(offset);
+          if (retained == (boundaries.size() % 2 == 0)) {
+            boundaries.add(offset);
+          }
+        }
+        if (firstOffset > startOffsets[partition]) {
+          output.reportRetainedOffsets(
+              partition, new RetainedOffsets(startOffsets[partition], boundaries));
+        }
       }
     }
 

@@ -10,7 +10,9 @@ import io.weir.api.EventTime;
 import io.weir.api.Windows;
 import io.weir.api.connector.StartPosition;
 import io.weir.api.function.TemporalJoinFunction;
+import io.weir.api.state.ValueSpec;
 import io.weir.simulation.CompactedLog.Entry;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A temporal join publishes only the rows of a run over the complete log of its versions. */
@@ -26,6 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class MissingVersionsTest {
   private static final String ERROR = "--allow-partial-results=join:versions";
   private static final int KEY_COUNT = 8;
+
+  /** With the parameter {@code filter}, a version with this id does not reach the join. */
+  private static final int FILTERED_ID = 1_000_000;
 
   record Row(int reading, int version) {}
 
@@ -125,6 +131,118 @@ final class MissingVersionsTest {
         .anyMatch(failure -> failure.error().message().contains("no longer has key=3"));
   }
 
+  @SeededTest(seedCount = 6)
+  void publishesNoRowWithAVersionWhoseReplacementWasFiltered(long seed) {
+    createScenario(seed);
+    versions.decodesKeys = seed % 2 == 0;
+    parameters.put("filter", "true");
+    stopAfterAllKeys();
+    replaceVersion(3, FILTERED_ID);
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+
+    assertNoWrongRow();
+  }
+
+  @SeededTest(seedCount = 6)
+  void joinsAVersionFromBeforeTheStopThatTheLogStillHas(long seed) {
+    createScenario(seed);
+    versions.decodesKeys = seed % 2 == 0;
+    stopAfterAllKeys();
+    for (int key = 0; key < KEY_COUNT; key++) {
+      versions.appendEntry(CompactedLog.INVISIBLE, key);
+      scenario.advanceClock(10);
+      readings.appendEntry(key, key);
+    }
+    compactVersions();
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(computeRows());
+  }
+
+  /** The function holds the replacement until the other partition's time has reached it. */
+  @SeededTest(seedCount = 4)
+  void joinsNewerRecordsWithTheVersionsOfAStatefulFunction(long seed) {
+    createScenario(seed);
+    versions.decodesKeys = false;
+    parameters.put("function", "true");
+    stopAfterAllKeys();
+    versions.appendEntry(versions.history.size(), 3);
+    appendHeartbeat();
+    scenario.advanceClock(10);
+    versions.appendEntry(versions.history.size(), 3);
+    versions.compactKey(3);
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    scenario.advanceClock(2000);
+    readings.appendEntry(0, 3);
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(computeRows());
+  }
+
+  @Test
+  @ExpectedFailure(value = "unread-key-lacks-version", message = "the published rows")
+  void publishesNoRowOfAnUnreadKeyWhoseReplacementWasFiltered() {
+    createScenario(1);
+    parameters.put("filter", "true");
+    replaceVersion(3, FILTERED_ID);
+    scenario.submitJob(parameters);
+
+    assertNoWrongRow();
+  }
+
+  @Test
+  @ExpectedFailure(value = "unread-key-lacks-version", message = "the published rows")
+  void publishesNoRowOfAKeyWhoseOnlyVersionExpiredBeforeTheSubmission() {
+    createScenario(1);
+    versions.appendEntry(0, 3);
+    versions.appendEntry(1, 5);
+    scenario.advanceClock(10);
+    readings.appendEntry(0, 3);
+    while (versions.fetchStartRanges(StartPosition.earliest()).getLast().startOffset() == 0) {
+      versions.truncateLog(false);
+    }
+    scenario.submitJob(parameters);
+
+    assertNoWrongRow();
+  }
+
+  /** The log's keys 3 and 11 are both key 3 of the join. */
+  @Test
+  @ExpectedFailure(value = "other-compaction-key-hides-version", message = "the published rows")
+  void publishesNoRowWithALostVersionOfAnotherCompactionKey() {
+    createScenario(1);
+    versions.decodesKeys = false;
+    appendAllKeys();
+    replaceVersion(3 + KEY_COUNT, 100);
+    scenario.submitJob(parameters);
+
+    assertNoWrongRow();
+  }
+
+  /** The cleaner has not reached the first version of key 5, so that has replaced none. */
+  @Test
+  @ExpectedFailure(value = "new-key-stops-replay", message = "the published rows")
+  void joinsARecordThatPrecedesTheFirstVersionOfItsKeyAfterAGap() {
+    createScenario(1);
+    versions.appendEntry(0, 3);
+    versions.appendEntry(1, 3);
+    compactVersions();
+    readings.appendEntry(0, 5);
+    scenario.advanceClock(10);
+    versions.appendEntry(2, 5);
+    appendHeartbeats();
+    scenario.submitJob(parameters);
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).as("the published rows").isEqualTo(computeRows());
+  }
+
   @SeededTest(seedCount = 2)
   void withholdsTheWindowsThatRetentionHasCutInASourceOfVersions(long seed) {
     createScenario(seed);
@@ -197,6 +315,38 @@ final class MissingVersionsTest {
     }
   }
 
+  private void stopAfterAllKeys() {
+    scenario.submitJob(parameters);
+    appendAllKeys();
+    scenario.advanceClock(2000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+  }
+
+  /** Removes the version that a reading needs. That reading is later than the gap. */
+  private void replaceVersion(int key, int replacementId) {
+    versions.appendEntry(versions.history.size(), key);
+    versions.appendEntry(versions.history.size(), key + 2);
+    scenario.advanceClock(10);
+    readings.appendEntry(0, key % KEY_COUNT);
+    scenario.advanceClock(10);
+    versions.appendEntry(replacementId, key);
+    versions.compactKey(key);
+  }
+
+  private void compactVersions() {
+    for (int count = 0; count < 5; count++) {
+      appendHeartbeat();
+    }
+    versions.compactLog(false);
+    scenario.advanceClock(10);
+  }
+
+  private void assertNoWrongRow() {
+    appendHeartbeats();
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+    assertThat(readRows()).as("the published rows").isSubsetOf(computeRows());
+  }
+
   private CompletableFuture<?> rewindJob(String droppedIds) {
     earlierRowCount = readRows().size();
     var request = new HashMap<>(parameters);
@@ -267,7 +417,24 @@ final class MissingVersionsTest {
                       context.emit(new Entry(count.intValue(), context.getKey(), window.start())));
       builder.writeRows(table, "windows", Entry.class);
     }
-    var keyed = table.keyBy(Integer.class, Entry::key);
+    if (builder.isEnabled("filter")) {
+      table = table.filter(entry -> entry.id() != FILTERED_ID);
+    }
+    if (builder.isEnabled("function")) {
+      var last = new ValueSpec<>("last", Integer.class);
+      table =
+          table
+              .keyBy(Integer.class, Entry::key)
+              .<Entry>process(
+                  "function",
+                  Entry.class,
+                  (entry, context) -> {
+                    context.getState(last).set(entry.id());
+                    context.emit(entry);
+                  },
+                  last);
+    }
+    var keyed = table.keyBy(Integer.class, entry -> entry.key() % KEY_COUNT);
     TemporalJoinFunction<Entry, Entry, Row> function =
         (reading, version, output) ->
             output.emit(new Row(reading.id(), version == null ? -1 : version.id()));
@@ -287,10 +454,10 @@ final class MissingVersionsTest {
                 new Row(
                     reading.id(),
                     versions.history.stream()
-                        .filter(version -> version.key() == reading.key())
+                        .filter(version -> version.key() % KEY_COUNT == reading.key())
                         .filter(version -> version.timestamp() <= reading.timestamp())
                         .mapToInt(Entry::id)
-                        .filter(id -> id >= CompactedLog.TOMBSTONE)
+                        .filter(id -> id >= CompactedLog.TOMBSTONE && id != FILTERED_ID)
                         .reduce(-1, (_, later) -> later)))
         .toList();
   }

@@ -11,9 +11,4 @@ package io.weir.api.connector;
  *     once those offsets were missing, so no later record of its key is missing. It is 0 if that
  *     holds for all records since the start of the log.
  */
-public record LogGaps(long firstOffset, long lastOffset, long endOffset, long intactOffset) {
-  /**
-   * The limit of {@link SourceOutput#reportKeys}, whose hashes a checkpoint sends to each worker.
-   */
-  public static final int MAX_KEY_COUNT = 1 << 18;
-}
+public record LogGaps(long firstOffset, long lastOffset, long endOffset, long intactOffset) {}

@@ -2,7 +2,6 @@ package io.weir.api.connector;
 
 import io.weir.api.io.Decoder;
 import java.io.IOException;
-import java.util.List;
 
 /** Receives what a {@link SourceReader} reads. */
 public interface SourceOutput<T> {
@@ -81,12 +80,12 @@ public interface SourceOutput<T> {
   default void reportGaps(int partition, LogGaps gaps) {}
 
   /**
-   * Reports the distinct {@code keys} of all records from {@code startOffset} to the end of the
-   * log, after {@link #reportGaps} and before the position reaches their end. A join then fails if
-   * it has another key from those offsets, since the gaps had its tombstone. The keys of all
-   * partitions must not exceed {@link LogGaps#MAX_KEY_COUNT}.
+   * Reports which of the records before {@link LogGaps#intactOffset} the log still has, after
+   * {@link #reportGaps} and before the position reaches their end. Those that have replaced the
+   * others are before the {@link LogGaps#endOffset} of a report. A join then fails if it has a
+   * version that the log has lost, and no later one.
    */
-  default void reportKeys(int partition, long startOffset, List<byte[]> keys) {}
+  default void reportRetainedOffsets(int partition, RetainedOffsets offsets) {}
 
   /** Declares the end of a bounded partition. A restored reader declares it again. */
   void finishPartition(int partition);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.LogGaps;
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
@@ -39,7 +40,7 @@ public final class TestReader implements SourceOutput<String>, AutoCloseable {
   public final Map<Integer, Long> nextOffsets = new HashMap<>();
   public final Set<Integer> finishedPartitions = new HashSet<>();
   public final List<LogGaps> gaps = new ArrayList<>();
-  public final List<String> logKeys = new ArrayList<>();
+  public RetainedOffsets retainedOffsets = RetainedOffsets.UNKNOWN;
   public long minDeferredTimestamp = Long.MAX_VALUE;
   public int pausedPartition = -1;
   public long skippedOffset = -1;
@@ -125,8 +126,8 @@ public final class TestReader implements SourceOutput<String>, AutoCloseable {
   }
 
   @Override
-  public void reportKeys(int partition, long startOffset, List<byte[]> keys) {
-    keys.forEach(key -> logKeys.add(new String(key, UTF_8)));
+  public void reportRetainedOffsets(int partition, RetainedOffsets offsets) {
+    retainedOffsets = offsets;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.weir.runtime.record;
 
+import io.weir.api.connector.RetainedOffsets;
+
 /**
  * The {@link io.weir.api.connector.LogGaps} of one partition of a temporal join's versions, with
  * their log times. The offsets are {@link OrderedOffsets}.
@@ -7,6 +9,7 @@ package io.weir.runtime.record;
  * @param firstTime no missing record has an earlier log time
  * @param lastTime no missing record has a later log time
  * @param endTime no record that has replaced a missing one has a later log time
+ * @param retained without boundaries once a join has compared its versions with them
  */
 public record VersionGap(
     int origin,
@@ -16,16 +19,9 @@ public record VersionGap(
     long firstTime,
     long lastTime,
     long endTime,
-    LogKeys keys) {
-  public VersionGap withoutKeys() {
+    RetainedOffsets retained) {
+  public VersionGap withRetained(RetainedOffsets newRetained) {
     return new VersionGap(
-        origin,
-        firstOffset,
-        lastOffset,
-        intactOffset,
-        firstTime,
-        lastTime,
-        endTime,
-        LogKeys.UNKNOWN);
+        origin, firstOffset, lastOffset, intactOffset, firstTime, lastTime, endTime, newRetained);
   }
 }

@@ -29,11 +29,11 @@ final class CursorUpdater {
   private final boolean readsTombstones;
   private final PositionValidator validator;
   private final TombstoneRetention retention;
-  private final long maxKeyBytes;
+  private final long memoryBytes;
   private volatile boolean detectsGaps;
 
   CursorUpdater(String topic, String group, boolean readsTombstones, long memoryBytes) {
-    this.maxKeyBytes = readsTombstones ? memoryBytes : 0;
+    this.memoryBytes = memoryBytes;
     this.topic = topic;
     this.readsTombstones = readsTombstones;
     this.validator = new PositionValidator(topic, group);
@@ -122,7 +122,7 @@ final class CursorUpdater {
         cursor.tombstoneExpiry.recordResponse(client, broker, retention, cursor, data);
       }
       if (detectsGaps) {
-        cursor.gaps.checkResponse(client, broker, layout, cursor, data, maxKeyBytes);
+        cursor.gaps.checkResponse(client, broker, layout, cursor, data, memoryBytes);
       }
       fetched = cursor.acceptData(data);
     } catch (CorruptRecordException exception) {

@@ -49,8 +49,12 @@ final class FetchedRange {
     }
   }
 
-  /** Reads the range again. Returns true only if {@code leader} still has all its records. */
-  boolean verifyRecords(BrokerClient client, Node leader, String topic, int partition)
+  /**
+   * Reads the range again. Returns true only if {@code leader} still has all its records, within
+   * {@code maxBytes}.
+   */
+  boolean verifyRecords(
+      BrokerClient client, Node leader, String topic, int partition, long maxBytes)
       throws IOException {
     if (leaderChanged || leader.id() != leaderId) {
       return false;
@@ -76,7 +80,7 @@ final class FetchedRange {
         byteCount += batch.sizeInBytes();
         offset = Math.max(offset, batch.nextOffset());
       }
-      if (offset == fetchOffset || byteCount > MAX_SCAN_BYTES) {
+      if (offset == fetchOffset || byteCount > maxBytes) {
         return false;
       }
     }

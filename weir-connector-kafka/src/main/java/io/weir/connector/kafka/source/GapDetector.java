@@ -1,11 +1,11 @@
 package io.weir.connector.kafka.source;
 
 import io.weir.api.connector.LogGaps;
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.api.connector.SourceOutput;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.TopicLayout;
 import java.io.IOException;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * gaps. Those of earlier responses have only if a second read still finds them.
  */
 final class GapDetector {
+  /** The heap of one element of {@link RetainedOffsets#boundaries}. */
+  private static final int BOUNDARY_BYTES = 32;
+
   private final Queue<Consumer<SourceOutput<?>>> reports = new ConcurrentLinkedQueue<>();
 
   /** The responses since the reader was last at the end of the log. */
@@ -50,7 +53,7 @@ final class GapDetector {
   /**
    * Must precede {@link PartitionCursor#acceptData}.
    *
-   * @param maxKeyBytes the heap for a report of the log's keys, or 0 for none
+   * @param memoryBytes the heap for a report of the retained offsets
    */
   void checkResponse(
       BrokerClient client,
@@ -58,7 +61,7 @@ final class GapDetector {
       TopicLayout layout,
       PartitionCursor cursor,
       FetchResponseData.PartitionData data,
-      long maxKeyBytes)
+      long memoryBytes)
       throws IOException {
     boolean startsLog =
         cursor.identity.lastBatch() == null && cursor.offset <= Math.max(0, data.logStartOffset());
@@ -87,13 +90,17 @@ final class GapDetector {
     if (openGaps instanceof LogGaps gaps
         && missing.nextOffset >= Math.min(gaps.endOffset(), cursor.endOffset)) {
       var partition = new TopicPartition(layout.topic(), cursor.partition);
-      if (!confirmRecords(client, broker, partition, gaps) && maxKeyBytes > 0 && !repaired) {
-        long startOffset = Math.max(0, data.logStartOffset());
-        int maxKeyCount = LogGaps.MAX_KEY_COUNT / layout.leaders().size();
-        List<byte[]> keys =
-            KeyScan.readKeys(client, broker, partition, startOffset, maxKeyCount, maxKeyBytes);
-        if (keys != null) {
-          reports.add(output -> output.reportKeys(cursor.partition, startOffset, keys));
+      LogGaps confirmed = confirmRecords(client, broker, partition, gaps);
+      long startOffset = Math.max(0, data.logStartOffset());
+      if (confirmed.intactOffset() > startOffset && !repaired) {
+        long maxBoundaryCount =
+            Math.min(
+                RetainedOffsets.MAX_BOUNDARY_COUNT / layout.leaders().size(),
+                memoryBytes / BOUNDARY_BYTES);
+        if (OffsetScan.readOffsets(
+                client, broker, partition, startOffset, confirmed.intactOffset(), maxBoundaryCount)
+            instanceof OffsetScan scan) {
+          addScanReport(cursor.partition, confirmed, scan);
         }
       }
       openGaps = null;
@@ -104,18 +111,32 @@ final class GapDetector {
     }
   }
 
-  /** Lowers the intact offset if it can. Returns true if the log has all that the job has read. */
-  private boolean confirmRecords(
+  /**
+   * Returns {@code gaps}, with a lower intact offset if a second read confirms it. That read has no
+   * size limit, since it repeats only what the lookups have waited for.
+   */
+  private LogGaps confirmRecords(
       BrokerClient client, Node broker, TopicPartition partition, LogGaps gaps) throws IOException {
     if (range != null
         && rangeIntactOffset < gaps.intactOffset()
-        && range.verifyRecords(client, broker, partition.topic(), partition.partition())) {
-      addReport(
-          partition.partition(),
-          new LogGaps(gaps.firstOffset(), gaps.lastOffset(), gaps.endOffset(), rangeIntactOffset));
-      return rangeIntactOffset == 0;
+        && range.verifyRecords(
+            client, broker, partition.topic(), partition.partition(), Long.MAX_VALUE)) {
+      var confirmed =
+          new LogGaps(gaps.firstOffset(), gaps.lastOffset(), gaps.endOffset(), rangeIntactOffset);
+      addReport(partition.partition(), confirmed);
+      return confirmed;
     }
-    return gaps.intactOffset() == 0;
+    return gaps;
+  }
+
+  private void addScanReport(int partition, LogGaps gaps, OffsetScan scan) {
+    if (scan.stableOffset() > gaps.endOffset()) {
+      addReport(
+          partition,
+          new LogGaps(
+              gaps.firstOffset(), gaps.lastOffset(), scan.stableOffset(), gaps.intactOffset()));
+    }
+    reports.add(output -> output.reportRetainedOffsets(partition, scan.offsets()));
   }
 
   private void addReport(int partition, LogGaps gaps) {

@@ -225,7 +225,8 @@ public final class TombstoneExpiry {
     // The range lacks the records that were read before a rewind.
     if (fetchedRange == null
         || isRewindSample(gap.sample)
-        || !fetchedRange.verifyRecords(client, leader, retention.topic, cursor.partition)) {
+        || !fetchedRange.verifyRecords(
+            client, leader, retention.topic, cursor.partition, FetchedRange.MAX_SCAN_BYTES)) {
       return false;
     }
     // The job has the same keys as a first read that started with this fetch.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.api.connector.LogGaps;
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
 import io.weir.testing.ExpectedFailure;
@@ -30,6 +31,12 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class GapDetectorTest {
   private static final long END_OFFSET = 8;
+
+  /** Seven such records exceed {@link FetchedRange#MAX_SCAN_BYTES}. */
+  private static final int LARGE_VALUE_BYTES = 10 << 20;
+
+  private static final RetainedOffsets RETAINED_OFFSETS =
+      new RetainedOffsets(0, List.of(0L, 1L, 2L));
 
   @AutoClose private final FakeBroker broker = new FakeBroker(1);
 
@@ -95,20 +102,28 @@ final class GapDetectorTest {
   }
 
   @Test
-  void reportsTheKeysOfTheWholeLogAfterAGapThatFollowsARestore() throws Exception {
-    assertThat(readKeysAfterCompaction("")).containsExactlyInAnyOrder("0", "2", "3", "5");
+  void confirmsTheEarlierRecordsOfALargeTable() throws Exception {
+    broker.batches = offset -> offset == 6 ? null : createKeyedBatch(offset, LARGE_VALUE_BYTES);
+
+    assertThat(readGaps(0).getLast()).isEqualTo(new LogGaps(6, 6, END_OFFSET, 0));
   }
 
   @Test
-  @ExpectedFailure(value = "tombstone-check-bypassed", message = "the reported keys")
-  void reportsKeysThatExceedTheMemoryOfTheTask() throws Exception {
-    assertThat(readKeysAfterCompaction("x".repeat(100_000)).size())
-        .as("the reported keys")
-        .isEqualTo(4);
+  void reportsTheRetainedOffsetsAfterAGapThatFollowsARestore() throws Exception {
+    assertThat(readOffsetsAfterCompaction(1)).isEqualTo(RETAINED_OFFSETS);
   }
 
-  private List<String> readKeysAfterCompaction(String keySuffix) throws Exception {
-    LongFunction<MemoryRecords> batches = offset -> createKeyedBatch(offset, offset + keySuffix);
+  @Test
+  @ExpectedFailure(value = "tombstone-check-bypassed", message = "the retained offsets")
+  void reportsTheRetainedOffsetsOfALargeTable() throws Exception {
+    assertThat(readOffsetsAfterCompaction(LARGE_VALUE_BYTES))
+        .as("the retained offsets")
+        .isEqualTo(RETAINED_OFFSETS);
+  }
+
+  private RetainedOffsets readOffsetsAfterCompaction(int valueBytes) throws Exception {
+    LongFunction<MemoryRecords> batches =
+        offset -> createKeyedBatch(offset, offset < END_OFFSET ? valueBytes : 1);
     var setting =
         new DescribeConfigsResourceResult().setName("delete.retention.ms").setValue("3600000");
     var result = new DescribeConfigsResult().setConfigs(List.of(setting));
@@ -120,29 +135,29 @@ final class GapDetectorTest {
         TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC)
             .withKeyDecoder(String.class, (_, _, _) -> "key");
     broker.batches = batches;
-    broker.setRecordCount(3);
+    broker.setRecordCount(END_OFFSET);
     String identity;
     try (var reader = new TestReader(source, 0)) {
-      reader.pollUntil(() -> reader.entries.size() == 3 && reader.reader.getLag() == 0);
+      reader.pollUntil(() -> reader.entries.size() == END_OFFSET && reader.reader.getLag() == 0);
       identity = reader.reader.getLogIdentity(0);
     }
-    // Offset 4 had a tombstone for the key of offset 1.
-    broker.batches = offset -> offset == 1 || offset == 4 ? null : batches.apply(offset);
-    broker.setRecordCount(6);
+    // Offset 9 had a tombstone for the key of offset 1.
+    broker.batches = offset -> offset == 1 || offset == 9 ? null : batches.apply(offset);
+    broker.setRecordCount(11);
 
     try (var reader = new TestReader(source)) {
       reader.reader.requestGapReports();
-      reader.restorePartition(3, identity);
+      reader.restorePartition(END_OFFSET, identity);
 
       assertThat(reader.readValues(2)).hasSize(2);
-      return reader.logKeys;
+      return reader.retainedOffsets;
     }
   }
 
-  private static MemoryRecords createKeyedBatch(long offset, String key) {
-    byte[] bytes = key.getBytes(UTF_8);
+  private static MemoryRecords createKeyedBatch(long offset, int valueBytes) {
+    byte[] key = Long.toString(offset).getBytes(UTF_8);
     return MemoryRecords.withRecords(
-        offset, Compression.NONE, 0, new SimpleRecord(0, bytes, bytes));
+        offset, Compression.NONE, 0, new SimpleRecord(0, key, new byte[valueBytes]));
   }
 
   private List<LogGaps> readGaps(long startOffset) throws Exception {

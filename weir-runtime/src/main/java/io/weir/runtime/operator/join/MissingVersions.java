@@ -2,13 +2,15 @@ package io.weir.runtime.operator.join;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.connector.RetainedOffsets;
+import io.weir.api.graph.Input;
 import io.weir.api.graph.Node;
+import io.weir.api.graph.Operation;
 import io.weir.codec.Codecs;
 import io.weir.protocol.job.SourceStart;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.plan.UpstreamSources;
-import io.weir.runtime.record.LogKeys;
 import io.weir.runtime.record.OrderedOffsets;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
@@ -18,6 +20,7 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,12 @@ final class MissingVersions {
   /** By their code, the sources of the versions. It is empty if the user accepts their gaps. */
   private final Map<Integer, String> sourceIds = new HashMap<>();
 
+  /**
+   * The sources whose records pass a keyed operator. That can hold them until the source's time has
+   * passed a gap, so the join cannot compare its versions with the log before the lookups.
+   */
+  private final Set<String> indirectSourceIds = new HashSet<>();
+
   private final Set<VersionGap> gaps = new LinkedHashSet<>();
 
   /** No gap affects a lookup from this time on. */
@@ -50,7 +59,7 @@ final class MissingVersions {
   /** No gap affects a lookup from this time on that finds a value. */
   private long valueEndTime = Times.UNKNOWN;
 
-  /** The versions' time after which a gap has keys to compare. */
+  /** The versions' time after which a gap has retained offsets to compare. */
   private long keyCheckTime = Times.END;
 
   /** {@code isNew} is true for a join without restored state, as after a rewind. */
@@ -71,6 +80,14 @@ final class MissingVersions {
         }
       }
     }
+    for (Node node : UpstreamSources.listOperators(join, 1, (_, _) -> true)) {
+      if (!(node.operation() instanceof Operation.Stateless)) {
+        for (Input input : node.inputs()) {
+          indirectSourceIds.addAll(
+              UpstreamSources.collectNames(UpstreamSources.listTimeSources(node, input.port())));
+        }
+      }
+    }
     addGaps(readGaps(context.restored()));
   }
 
@@ -80,9 +97,12 @@ final class MissingVersions {
 
   /** Takes those {@code announced} gaps that belong to this join's versions. */
   void addGaps(List<VersionGap> announced) {
-    announced.stream()
-        .filter(gap -> sourceIds.containsKey(Origins.getSourceCode(gap.origin())))
-        .forEach(gaps::add);
+    for (VersionGap gap : announced) {
+      if (sourceIds.get(Origins.getSourceCode(gap.origin())) instanceof String sourceId) {
+        gaps.add(
+            indirectSourceIds.contains(sourceId) ? gap.withRetained(RetainedOffsets.UNKNOWN) : gap);
+      }
+    }
     updateEndTimes();
   }
 
@@ -111,32 +131,40 @@ final class MissingVersions {
   }
 
   /**
-   * Throws an IllegalStateException if the join has a key that the log has lost in a gap before
-   * {@code versionTime}. A source's time passes a gap only after all records up to its end.
+   * Throws an IllegalStateException if the join has a version that the log has lost, and not its
+   * replacement, in a gap before {@code versionTime}. A source's time passes a gap only after all
+   * records up to its end.
    */
   void checkKeys(long versionTime) {
     if (versionTime <= keyCheckTime) {
       return;
     }
     List<VersionGap> dueGaps =
-        gaps.stream().filter(gap -> hasKeys(gap) && gap.firstTime() < versionTime).toList();
+        gaps.stream()
+            .filter(gap -> awaitsComparison(gap) && gap.firstTime() < versionTime)
+            .toList();
     StateKey key =
-        versions.findKey(history -> dueGaps.stream().anyMatch(gap -> lacksKey(gap, history)));
+        versions.findKey(history -> dueGaps.stream().anyMatch(gap -> lacksVersion(gap, history)));
     if (key != null) {
       throw new IllegalStateException(
-          "the log of the versions no longer has key=%s, so its tombstone has expired unread, as may those of other keys. Write the tombstones of that period again, or the join keeps their keys. Then run `weir job update %s %s`"
+          "the log of the versions no longer has key=%s in the version that the join has, and the join got no later one. Either its tombstone has expired unread, or a filtered or rejected record has replaced it, and compaction has removed unread records in between. Other keys may be affected too. Write the records and tombstones of that period again, or the join keeps their older versions. Then run `weir job update %s %s`"
               .formatted(
                   Codecs.forType(keyType).fromBytes(key.array),
                   jobName,
                   UpdateCheck.MISSING_VERSIONS.formatOption(joinId)));
     }
     dueGaps.forEach(gaps::remove);
-    addGaps(dueGaps.stream().map(VersionGap::withoutKeys).toList());
+    addGaps(
+        dueGaps.stream()
+            .map(
+                gap ->
+                    gap.withRetained(new RetainedOffsets(gap.retained().startOffset(), List.of())))
+            .toList());
   }
 
   /** No later lookup is for a time below {@code minLookupTime}. */
   void writeSnapshot(SnapshotWriter snapshot, long minLookupTime) {
-    if (gaps.removeIf(gap -> gap.endTime() <= minLookupTime && !hasKeys(gap))) {
+    if (gaps.removeIf(gap -> gap.endTime() <= minLookupTime && !awaitsComparison(gap))) {
       updateEndTimes();
     }
     if (!gaps.isEmpty()) {
@@ -155,21 +183,27 @@ final class MissingVersions {
         || (current != null && samePartition && current.offset >= gap.intactOffset())) {
       return false;
     }
+    // checkKeys has found such a version in the log.
+    if (current != null
+        && samePartition
+        && !current.isDeletion()
+        && current.offset >= gap.retained().startOffset()
+        && (next == null || next.logTime > gap.endTime())) {
+      return false;
+    }
     return (time < gap.lastTime() && (current == null || samePartition))
         || (next != null && next.origin == gap.origin() && next.logTime <= gap.endTime());
   }
 
-  private static boolean hasKeys(VersionGap gap) {
-    return !gap.keys().equals(LogKeys.UNKNOWN);
+  private static boolean awaitsComparison(VersionGap gap) {
+    return !gap.retained().boundaries().isEmpty();
   }
 
-  private static boolean lacksKey(VersionGap gap, VersionHistory history) {
+  private static boolean lacksVersion(VersionGap gap, VersionHistory history) {
     return history.findNeighbors(gap.endTime()).current() instanceof Version version
         && version.origin == gap.origin()
         && !version.isDeletion()
-        && version.offset >= gap.keys().startOffset()
-        && version.offset < gap.lastOffset()
-        && !gap.keys().containsHash(LogKeys.computeHash(history.key.array, 0, history.key.length));
+        && gap.retained().lacksOffset(version.offset);
   }
 
   /** The job may have had a version of any key that the log has lost at {@code startOffsets}. */
@@ -180,7 +214,14 @@ final class MissingVersions {
         long lastOffset = startOffsets.get(partition) - 1;
         gaps.add(
             new VersionGap(
-                origin, 0, lastOffset, 0, Times.UNKNOWN, Times.END, Times.END, LogKeys.UNKNOWN));
+                origin,
+                0,
+                lastOffset,
+                0,
+                Times.UNKNOWN,
+                Times.END,
+                Times.END,
+                RetainedOffsets.UNKNOWN));
       }
     }
   }
@@ -188,7 +229,7 @@ final class MissingVersions {
   private void updateEndTimes() {
     keyCheckTime =
         gaps.stream()
-            .filter(MissingVersions::hasKeys)
+            .filter(MissingVersions::awaitsComparison)
             .mapToLong(VersionGap::firstTime)
             .reduce(Times.END, Math::min);
     endTime = gaps.stream().mapToLong(VersionGap::endTime).reduce(Times.UNKNOWN, Math::max);

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.source;
 
 import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.PartitionProbe;
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -368,8 +369,8 @@ final class LimitedReader implements SourceReader<Object> {
     }
 
     @Override
-    public void reportKeys(int partition, long startOffset, List<byte[]> keys) {
-      output.reportKeys(partition, startOffset, keys);
+    public void reportRetainedOffsets(int partition, RetainedOffsets offsets) {
+      output.reportRetainedOffsets(partition, offsets);
     }
 
     @Override

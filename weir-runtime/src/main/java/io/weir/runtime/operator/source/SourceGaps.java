@@ -1,23 +1,18 @@
 package io.weir.runtime.operator.source;
 
-import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.LogGaps;
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceRecord;
-import io.weir.api.io.MalformedRecordException;
-import io.weir.codec.Codecs;
 import io.weir.runtime.operator.OperatorContext;
-import io.weir.runtime.record.LogKeys;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.record.VersionGap;
 import io.weir.runtime.snapshot.SnapshotWriter;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.IntFunction;
 
 /**
@@ -46,7 +41,7 @@ final class SourceGaps {
       long firstTime,
       long followingOffset,
       long lastTime,
-      LogKeys keys) {}
+      RetainedOffsets retained) {}
 
   private final OperatorContext context;
   private final IntFunction<SourcePartition> getPartition;
@@ -87,30 +82,14 @@ final class SourceGaps {
     gap.observePosition(partition, partition.nextOffset);
   }
 
-  /**
-   * Implements {@link io.weir.api.connector.SourceOutput#reportKeys}. An undecodable key may be
-   * that of any version, so the keys then remain unknown.
-   */
-  <K> void addKeys(
-      SourcePartition partition, long startOffset, List<byte[]> keys, KeyDecoder<K> keyDecoder) {
-    OpenGap gap = openGaps.get(partition.index);
-    if (gap == null) {
-      return;
+  /** Implements {@link io.weir.api.connector.SourceOutput#reportRetainedOffsets}. */
+  void addRetainedOffsets(SourcePartition partition, RetainedOffsets offsets) {
+    if (openGaps.get(partition.index) instanceof OpenGap gap) {
+      gap.retained =
+          new RetainedOffsets(
+              partition.offsetBase + offsets.startOffset(),
+              offsets.boundaries().stream().map(offset -> partition.offsetBase + offset).toList());
     }
-    var hashes = new TreeSet<Integer>();
-    for (byte[] key : keys) {
-      K decoded;
-      try {
-        decoded = keyDecoder.decoder().decodeValue(key, 0, key.length);
-      } catch (UncheckedIOException unavailable) {
-        throw unavailable;
-      } catch (MalformedRecordException | RuntimeException _) {
-        return;
-      }
-      byte[] encoded = Codecs.forType(keyDecoder.type()).toBytes(decoded);
-      hashes.add(LogKeys.computeHash(encoded, 0, encoded.length));
-    }
-    gap.keys = new LogKeys(partition.offsetBase + startOffset, List.copyOf(hashes));
   }
 
   /** Must precede each change of the position of {@code partition} without a record. */
@@ -226,7 +205,7 @@ final class SourceGaps {
             Math.min(gap.firstTime, partition.logTime),
             lastTime,
             Math.max(lastTime, partition.logTime),
-            gap.keys));
+            gap.retained));
     return true;
   }
 
@@ -242,7 +221,7 @@ final class SourceGaps {
     long followingOffset = Long.MAX_VALUE;
 
     long lastTime = Times.END;
-    LogKeys keys = LogKeys.UNKNOWN;
+    RetainedOffsets retained = RetainedOffsets.UNKNOWN;
 
     OpenGap() {}
 
@@ -254,7 +233,7 @@ final class SourceGaps {
       firstTime = stored.firstTime();
       followingOffset = stored.followingOffset();
       lastTime = stored.lastTime();
-      keys = stored.keys();
+      retained = stored.retained();
     }
 
     void extendGap(LogGaps gaps, long offsetBase) {
@@ -263,6 +242,7 @@ final class SourceGaps {
         lastOffset = offsetBase + gaps.lastOffset();
         followingOffset = Long.MAX_VALUE;
         lastTime = Times.END;
+        retained = RetainedOffsets.UNKNOWN;
       }
       endOffset = Math.max(endOffset, offsetBase + gaps.endOffset());
       intactOffset = offsetBase + gaps.intactOffset();
@@ -294,7 +274,7 @@ final class SourceGaps {
           firstTime,
           followingOffset,
           lastTime,
-          keys);
+          retained);
     }
   }
 }

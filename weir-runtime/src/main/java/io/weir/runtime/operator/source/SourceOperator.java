@@ -3,8 +3,8 @@ package io.weir.runtime.operator.source;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.EventTime;
-import io.weir.api.connector.KeyDecoder;
 import io.weir.api.connector.LogGaps;
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -52,10 +52,6 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final BacklogAlignment alignment;
   private final RecordDeferral deferral;
   private final SourceGaps gaps;
-
-  /** Null unless tombstones delete keys. */
-  private final @Nullable KeyDecoder<?> keyDecoder;
-
   private final int parallelism;
   private final boolean feedsVersions;
   private final boolean readsInput;
@@ -102,7 +98,6 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.deferral = new RecordDeferral(context.scheduler(), context.wakeUp());
     this.parallelism = context.vertex().parallelism();
     this.alignsPartitions = setup.rules().alignment().alignsPartitions();
-    this.keyDecoder = setup.rules().deletesKeys() ? read.source().getKeyDecoder() : null;
     this.feedsVersions = setup.rules().feedsVersions();
     this.gaps = new SourceGaps(context, feedsVersions, this::getPartition);
     Supplier<SourceReader<Object>> readerFactory = () -> createReader(read);
@@ -286,10 +281,8 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   }
 
   @Override
-  public void reportKeys(int partition, long startOffset, List<byte[]> keys) {
-    if (keyDecoder != null) {
-      gaps.addKeys(getPartition(partition), startOffset, keys, keyDecoder);
-    }
+  public void reportRetainedOffsets(int partition, RetainedOffsets offsets) {
+    gaps.addRetainedOffsets(getPartition(partition), offsets);
   }
 
   @Override

@@ -1,12 +1,11 @@
 package io.weir.connector.kafka.source;
 
+import io.weir.api.connector.RetainedOffsets;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.LogRequests;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -14,34 +13,29 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the distinct keys of a partition. It blocks the fetches of its thread. */
-final class KeyScan {
-  /** The heap of one key in the set, without its bytes. */
-  private static final int KEY_OVERHEAD_BYTES = 128;
-
-  private KeyScan() {}
-
+/**
+ * The offsets that a partition still has. Reading them blocks the fetches of the thread.
+ *
+ * @param stableOffset that of the last response. The cleaner can run during the scan, so the
+ *     records that have replaced the absent ones are only known to be before it.
+ */
+record OffsetScan(RetainedOffsets offsets, long stableOffset) {
   /**
-   * Returns null if the log exceeds a limit, or no longer starts at {@code startOffset}. The scan
-   * ends at the last stable offset of its last response, since the cleaner can meanwhile replace a
-   * record by one that was written during the scan.
-   *
-   * @param maxHeapBytes the limit of the heap that the keys take
+   * Returns null if the log exceeds a limit, or no longer starts at {@code startOffset}. The
+   * offsets from {@code endOffset} on count as retained.
    */
-  static @Nullable List<byte[]> readKeys(
+  static @Nullable OffsetScan readOffsets(
       BrokerClient client,
       Node broker,
       TopicPartition partition,
       long startOffset,
-      int maxKeyCount,
-      long maxHeapBytes)
+      long endOffset,
+      long maxBoundaryCount)
       throws IOException {
-    Set<ByteBuffer> keys = new HashSet<>();
+    var boundaries = new ArrayList<Long>();
     long scannedBytes = 0;
-    long heapBytes = 0;
     long offset = startOffset;
     while (true) {
       FetchResponseData.PartitionData data =
@@ -54,27 +48,35 @@ final class KeyScan {
       for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
         batch.ensureValid();
         for (Record record : batch) {
-          if (!batch.isControlBatch()
-              && record.hasKey()
-              && keys.add(ByteBuffer.wrap(Utils.toArray(record.key())))) {
-            heapBytes += KEY_OVERHEAD_BYTES + record.keySize();
+          if (record.offset() >= offset && record.offset() < endOffset) {
+            startRange(boundaries, record.offset());
+            boundaries.add(record.offset() + 1);
           }
         }
         scannedBytes += batch.sizeInBytes();
-        if (keys.size() > maxKeyCount
-            || heapBytes > maxHeapBytes
-            || scannedBytes > FetchedRange.MAX_SCAN_BYTES) {
+        if (boundaries.size() > maxBoundaryCount || scannedBytes > FetchedRange.MAX_SCAN_BYTES) {
           return null;
         }
         offset = Math.max(offset, batch.nextOffset());
       }
-      if (offset >= data.lastStableOffset()) {
-        return keys.stream().map(Utils::toArray).toList();
+      if (offset >= endOffset) {
+        startRange(boundaries, endOffset);
+        return new OffsetScan(
+            new RetainedOffsets(startOffset, boundaries), data.lastStableOffset());
       }
       if (offset == fetchOffset) {
         throw new IOException(
             "the fetch of " + partition + " at offset=" + offset + " has no batch");
       }
+    }
+  }
+
+  /** Continues the last range instead if it ends at {@code offset}. */
+  private static void startRange(List<Long> boundaries, long offset) {
+    if (!boundaries.isEmpty() && boundaries.getLast() == offset) {
+      boundaries.removeLast();
+    } else {
+      boundaries.add(offset);
     }
   }
 }

@@ -1,0 +1,16 @@
+# A filtered or rejected replacement hid a lost version
+
+**Found by** a review of the check for [missing versions](../missing-versions.md), and shown on a cluster.
+
+**Symptom.** During a stop, a tariff changed from 10 to 20, and then to a value that the job filters or rejects. Kafka compacted the topic, and readings got 10 instead of 20, without an error.
+
+**Cause.** After the gaps, a lookup failed only if the join had a later version of its key. The comparison of keys needed a key decoder, and found the key in the log.
+
+**Fix.** The source reports the offsets that the log still has, instead of its keys. A join fails if the last version of a key is not among them.
+
+**Test.** `MissingVersionsTest.publishesNoRowWithAVersionWhoseReplacementWasFiltered`, where 6 of 6 seeds fail without the comparison.
+
+**Cost.** A source without a key decoder also reads up to 64 MiB of a partition again at a gap after a restart. The log does not say which record has replaced a version,
+so a job also stops at a gap if it had filtered or rejected the replacement before that gap. Write a valid record of that key, or accept the gap.
+
+**Open.** The comparison has [limits](../../docs/internals/kafka.md#gaps), beyond which the result is still wrong. `GapDetectorTest` shows that of the size as an expected failure.

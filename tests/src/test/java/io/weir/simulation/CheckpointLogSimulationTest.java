@@ -173,6 +173,8 @@ final class CheckpointLogSimulationTest {
     cluster.nodes.get(leaderId).reachesCheckpointLogs = false;
 
     assertThat(callLeader(leader -> leader.stopJob("job"))).isCompletedExceptionally();
+    // A region that finishes meanwhile needs no handover.
+    cluster.sinkOutageUntilMillis = queue.getMillis() + 10_000;
 
     assertThat(queue.runUntil(10_000, () -> !leaderId.equals(cluster.raft.getLeaderId()))).isTrue();
     finishJob();

@@ -37,26 +37,26 @@ final class FunctionCatalog {
 
   private static List<JobPlan.StateSchema> listEntries(Node node) {
     var entries = new ArrayList<JobPlan.StateSchema>();
-    // The other operators use their keys only to spread records over their tasks.
-    boolean hasKeyedState =
-        PhysicalGraph.isStatefulProcess(node)
-            || node.operation() instanceof Operation.Combining
-            || node.operation() instanceof Operation.TemporalJoin;
     for (int port = 0; port < PhysicalGraph.countPorts(node); port++) {
-      KeyFingerprint fingerprint =
-          hasKeyedState
-              ? KeyFingerprint.computeFingerprint(
-                  StateCatalog.getInput(node, port).type(), StateCatalog.getKey(node, port))
-              : KeyFingerprint.UNKNOWN;
       entries.add(
           Retention.createEntry(
               Retention.KEY_FUNCTION_PREFIX + StateCatalog.getInputName(node, port),
-              fingerprint.formatValues()));
+              storesByKey(node, port)
+                  ? KeyFingerprint.describeFunction(
+                      StateCatalog.getInput(node, port).type(), StateCatalog.getKey(node, port))
+                  : List.of()));
     }
     if (node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
         && PhysicalGraph.handlesTimers(process.function())) {
       entries.add(Retention.createEntry(Retention.EVENT_TIME_TIMERS, List.of()));
     }
     return entries;
+  }
+
+  /** The other keys only spread records over tasks, or look up the versions of a temporal join. */
+  private static boolean storesByKey(Node node, int port) {
+    return PhysicalGraph.isStatefulProcess(node)
+        || node.operation() instanceof Operation.Combining
+        || (node.operation() instanceof Operation.TemporalJoin && port == 1);
   }
 }

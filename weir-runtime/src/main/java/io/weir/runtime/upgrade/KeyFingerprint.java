@@ -6,7 +6,9 @@ import io.weir.state.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +21,25 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<String> readLeaves) {
   /** Contradicts no other fingerprint. */
-  public static final KeyFingerprint UNKNOWN = new KeyFingerprint(List.of(), List.of(), List.of());
+  private static final KeyFingerprint UNKNOWN = new KeyFingerprint(List.of(), List.of(), List.of());
 
   private static final int SAMPLE_COUNT = 16;
   private static final String NO_KEY = "-";
+  private static final int VALUE_COUNT = 3;
 
-  /** Calls the function of {@code key}. */
-  public static KeyFingerprint computeFingerprint(Class<?> recordType, Key<?, ?> key) {
-    var samples = new SampleRecords(recordType);
+  /**
+   * Calls the function of {@code key}, and returns the stored form of two fingerprints. That of
+   * small numbers also compares an {@code int} with a {@code long}.
+   */
+  public static List<String> describeFunction(Class<?> recordType, Key<?, ?> key) {
+    return Stream.of(false, true)
+        .map(hasLargeLongs -> computeFingerprint(new SampleRecords(recordType, hasLargeLongs), key))
+        .flatMap(each -> Stream.of(each.keyHashes, each.leaves, each.readLeaves))
+        .map(words -> String.join(" ", words))
+        .toList();
+  }
+
+  private static KeyFingerprint computeFingerprint(SampleRecords samples, Key<?, ?> key) {
     List<String> keyHashes = hashKeys(samples, key, null);
     if (!keyHashes.equals(hashKeys(samples, key, null))) {
       return UNKNOWN;
@@ -38,15 +51,13 @@ public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<S
         leaves.stream().filter(leaf -> !keyHashes.equals(hashKeys(samples, key, leaf))).toList());
   }
 
-  static KeyFingerprint parseValues(List<String> values) {
-    return new KeyFingerprint(
-        splitText(values.get(0)), splitText(values.get(1)), splitText(values.get(2)));
-  }
-
-  /** Returns the stored form. */
-  public List<String> formatValues() {
-    return List.of(
-        String.join(" ", keyHashes), String.join(" ", leaves), String.join(" ", readLeaves));
+  /** Takes a result of {@link #describeFunction}, or an empty list. */
+  static List<KeyFingerprint> parseValues(List<String> values) {
+    return values.stream()
+        .map(KeyFingerprint::splitText)
+        .gather(Gatherers.windowFixed(VALUE_COUNT))
+        .map(lists -> new KeyFingerprint(lists.get(0), lists.get(1), lists.get(2)))
+        .toList();
   }
 
   /**

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * store keys of these values, which therefore must never change.
  *
  * <p>Numbers are positive and fit an {@code int}, and strings have only digits. So a cast or a
- * normalization that real keys may never have needed changes no sample's key either.
+ * normalization that real keys may never have needed changes no sample's key either. An {@code int}
+ * or a {@code short} is below 1,000, since the job's code may take it as a size or a decimal scale.
  */
 final class SampleRecords {
   private record Scalar(String kind, IntFunction<Object> factory) {}
@@ -45,14 +46,17 @@ final class SampleRecords {
   private static final int MIN_NUMBER = 100_000_000;
   private static final int NUMBER_RANGE = 900_000_000;
 
+  private static final int SMALL_NUMBER_COUNT = 999;
+  private static final Scalar LARGE_LONG = new Scalar("long", number -> (long) number);
+
   private static final Map<Class<?>, Scalar> SCALARS =
       Map.ofEntries(
           defineScalar(Boolean.class, "boolean", number -> number % 2 == 0),
           defineScalar(Byte.class, "byte", number -> (byte) (number % 100)),
-          defineScalar(Short.class, "short", number -> (short) (number % 10_000)),
+          defineScalar(Short.class, "short", number -> (short) reduceNumber(number)),
           defineScalar(Character.class, "char", number -> (char) ('0' + number % 10)),
-          defineScalar(Integer.class, "integer", number -> number),
-          defineScalar(Long.class, "integer", number -> (long) number),
+          defineScalar(Integer.class, "integer", SampleRecords::reduceNumber),
+          defineScalar(Long.class, "integer", number -> (long) reduceNumber(number)),
           defineScalar(Float.class, "float", number -> number % 10_000 / 4f),
           defineScalar(Double.class, "double", number -> number / 4.0),
           defineScalar(String.class, "string", Integer::toString),
@@ -68,9 +72,12 @@ final class SampleRecords {
 
   private final List<String> leaves = new ArrayList<>();
   private final Set<Class<?>> enclosingTypes = new HashSet<>();
+  private final boolean hasLargeLongs;
   private final Generator generator;
 
-  SampleRecords(Class<?> type) {
+  /** Without {@code hasLargeLongs}, a {@code long} equals an {@code int} with the same path. */
+  SampleRecords(Class<?> type, boolean hasLargeLongs) {
+    this.hasLargeLongs = hasLargeLongs;
     generator = createGenerator(type, "record");
   }
 
@@ -102,8 +109,9 @@ final class SampleRecords {
   }
 
   private Generator createClassGenerator(Class<?> type, String path) {
-    if (SCALARS.get(MethodType.methodType(type).wrap().returnType()) instanceof Scalar scalar) {
-      return addLeaf(path, scalar);
+    Class<?> boxedType = MethodType.methodType(type).wrap().returnType();
+    if (SCALARS.get(boxedType) instanceof Scalar scalar) {
+      return addLeaf(path, hasLargeLongs && boxedType == Long.class ? LARGE_LONG : scalar);
     }
     if (type.isEnum()) {
       return addChoice(
@@ -181,6 +189,10 @@ final class SampleRecords {
       int number = leaf.equals(changedLeaf) ? random.nextInt(NUMBER_RANGE) : usualNumber;
       return scalar.factory().apply(MIN_NUMBER + number);
     };
+  }
+
+  private static int reduceNumber(int number) {
+    return 1 + number % SMALL_NUMBER_COUNT;
   }
 
   private static Map.Entry<Class<?>, Scalar> defineScalar(

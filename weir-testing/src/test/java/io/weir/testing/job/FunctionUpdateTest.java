@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,8 @@ final class FunctionUpdateTest {
 
   record ExtendedOrder(long added, long shop, int customer) {}
 
+  record Amount(long unscaled, int scale, short width) {}
+
   private static final Order ORDER =
       new Order(1, 2, new Address("turku", "fi"), Channel.WEB, List.of("a"));
 
@@ -54,6 +57,8 @@ final class FunctionUpdateTest {
           List.of(order -> "" + order.shop(), order -> "" + Math.abs(order.shop())),
           List.of(order -> "" + order.shop() % 16),
           List.of(order -> "" + order.shop() % 32),
+          List.of(order -> "" + order.shop() / 1_000_000),
+          List.of(order -> "" + order.shop() / 2_000_000),
           List.of(order -> order.customer() + "/" + order.shop()),
           List.of(
               order -> order.address().city(),
@@ -141,6 +146,38 @@ final class FunctionUpdateTest {
   }
 
   @Test
+  void passesNoLargeSizeToAKeyFunction() {
+    var maxSize = new AtomicInteger();
+    Job job =
+        createCount(
+            "count",
+            Amount.class,
+            order -> new Amount(order.shop(), 1, (short) 1),
+            amount -> {
+              maxSize.accumulateAndGet(Math.max(amount.scale(), amount.width()), Math::max);
+              return amount.unscaled();
+            });
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("2 1");
+    }
+    assertThat(maxSize.get()).isBetween(2, 999);
+  }
+
+  @Test
+  void acceptsAnotherLookupKeyOfATemporalJoin() {
+    try (var driver = new JobTestDriver(createLookup(Order::customer), Map.of())) {
+      driver.pipeInputAt("orders", 0, 0, ORDER);
+      driver.pipeInputAt("orders", 0, 500, ORDER);
+      driver.updateJob(createLookup(Order::shop), Map.of());
+      driver.pipeInputAt(
+          "orders", 0, 1000, new Order(3, 1, ORDER.address(), Channel.WEB, List.of()));
+      driver.finishInput();
+      assertThat(driver.readOutput("output", String.class)).containsExactly("1 1", "1 1", "3 1");
+    }
+  }
+
+  @Test
   void dropsPendingTimersOnlyWithTheOption() {
     Job withoutHandler =
         createJob(
@@ -182,6 +219,21 @@ final class FunctionUpdateTest {
                     .<Order, String>joinTemporal("keyed", keyed, String.class, (_, _, _) -> {});
           };
         });
+  }
+
+  /** Emits the customers of each order and of its version. */
+  private static Job createLookup(Function<Order, Long> lookupFunction) {
+    return createJob(
+        orders ->
+            orders
+                .keyBy(Long.class, lookupFunction)
+                .<Order, String>joinTemporal(
+                    "keyed",
+                    orders.keyBy(Long.class, Order::customer),
+                    String.class,
+                    (order, version, output) ->
+                        output.emit(
+                            order.customer() + " " + (version == null ? 0 : version.customer()))));
   }
 
   private static Job createCount(String stateName, Function<Order, Long> keyFunction) {

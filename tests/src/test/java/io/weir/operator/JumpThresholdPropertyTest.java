@@ -12,12 +12,14 @@ import io.weir.api.Job;
 import io.weir.api.SourceStream;
 import io.weir.api.Windows;
 import io.weir.operator.TimeJobs.Event;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -140,6 +142,90 @@ final class JumpThresholdPropertyTest {
     }
   }
 
+  /**
+   * No 4 correct records follow each other until the clock runs again, if it does. The longer logs
+   * fill a run.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void rejectsNoCorrectRecordBesideAStoppedClock(int seed) {
+    var random = new Random(31L * seed);
+    int meterCount = random.nextInt(2, 5);
+    int stoppedMeter = random.nextInt(meterCount);
+    int quarterCount = seed % 2 == 0 ? random.nextInt(30, 60) : 1_200 / meterCount;
+    int endIndex = meterCount * (random.nextBoolean() ? random.nextInt(26, 50) : quarterCount);
+    assertAcceptsRunningClocks(
+        getConsumer(seed),
+        quarterCount,
+        meterCount,
+        index -> index % meterCount == stoppedMeter && index < endIndex,
+        random);
+  }
+
+  @Test
+  @ExpectedFailure(value = "stopped-clocks-reject-correct-records", message = ":FUTURE")
+  void rejectsNoCorrectRecordBesideAMajorityOfStoppedClocks() {
+    assertAcceptsRunningClocks(Consumer.JOIN, 60, 6, index -> index % 6 > 0, new Random(0));
+  }
+
+  /** The second producer's clock is behind by less than {@code ofLogTime()} accepts. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 15, 20})
+  void rejectsNoVersionOfTwoProducersWithUnequalClocks(int stepSeconds) {
+    assertAcceptsTwoProducers(1_000L * stepSeconds, 2_000L * stepSeconds);
+  }
+
+  @Test
+  @ExpectedFailure(value = "unequal-producer-clocks-reject-versions", message = ":FUTURE")
+  void rejectsNoVersionOfTwoDenseProducersWithUnequalClocks() {
+    assertAcceptsTwoProducers(1_000, 20_000);
+  }
+
+  private static void assertAcceptsTwoProducers(long stepMillis, long skewMillis) {
+    Job job = createJob(Consumer.SORTED_JOIN, EventTime.ofLogTime());
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      for (int index = 0; index < RECORD_COUNT; index++) {
+        long time = START + index * stepMillis - index % 2 * skewMillis;
+        driver.pipeInputAt("log", 0, time, new Event("key" + index, time, ""));
+      }
+      assertThat(driver.readOutput("rejects", String.class)).isEmpty();
+    }
+  }
+
+  /** Each meter reports once in a quarter-hour. The stopped clocks stay at quarter 20. */
+  private static void assertAcceptsRunningClocks(
+      Consumer consumer, int quarterCount, int meterCount, IntPredicate isStopped, Random random) {
+    Job job = createJob(consumer, EventTime.ofLogTime());
+    var log = new ArrayList<Event>();
+    var expected = new ArrayList<String>();
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      for (int index = 0; index < quarterCount * meterCount; index++) {
+        int quarter = index / meterCount;
+        boolean stopped = quarter > 20 && isStopped.test(index);
+        long time = START + (stopped ? 20 : quarter) * QUARTER;
+        var event = new Event(stopped ? FAULTY_KEY : "key" + index, time, "");
+        log.add(event);
+        driver.pipeInputAt("log", 0, time, event);
+        if (!stopped) {
+          driver.pipeInputAt("events", 0, time, event);
+          expected.add(event.key() + "@" + time);
+        }
+        if (random.nextInt(300) == 0) {
+          driver.updateJob(job, Map.of());
+        }
+      }
+      driver.finishInput();
+      assertRejectsOnlyFaultyRecords(driver, log);
+      assertThat(driver.readOutput("results", String.class)).containsAll(expected);
+    }
+  }
+
+  private static void assertRejectsOnlyFaultyRecords(JobTestDriver driver, List<Event> log) {
+    assertThat(driver.readOutput("rejects", String.class))
+        .allMatch(
+            reject -> log.get(Integer.parseInt(reject.split(":", 2)[0])).key().equals(FAULTY_KEY));
+  }
+
   private static Consumer getConsumer(int seed) {
     return Consumer.values()[seed % Consumer.values().length];
   }
@@ -175,10 +261,7 @@ final class JumpThresholdPropertyTest {
       }
       List<String> early = driver.readOutput("results", String.class);
       driver.finishInput();
-      assertThat(driver.readOutput("rejects", String.class))
-          .allMatch(
-              reject ->
-                  log.get(Integer.parseInt(reject.split(":", 2)[0])).key().equals(FAULTY_KEY));
+      assertRejectsOnlyFaultyRecords(driver, log);
       assertThat(Stream.concat(early.stream(), driver.readOutput("results", String.class).stream()))
           .filteredOn(line -> !line.startsWith(FAULTY_KEY))
           .containsExactlyInAnyOrderElementsOf(expected);

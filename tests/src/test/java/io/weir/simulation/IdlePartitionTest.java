@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -169,6 +170,22 @@ final class IdlePartitionTest {
       runFor(5_000);
     }
     assertThat(closedStarts).hasSize(5);
+  }
+
+  /** The rows of each export have one timestamp. Two exports exist at the submission. */
+  @ParameterizedTest
+  @CsvSource({"1, 4", "1, 20", "2, 4", "2, 20"})
+  void confirmsTheFirstTimeOfAnIdleSequentialPartition(int parallelism, int rowCount) {
+    sequential = true;
+    startJob(2, parallelism);
+    for (int quarter = 0; quarter < 5; quarter++) {
+      if (quarter == partitions.size()) {
+        partitions.add(new ArrayList<>());
+      }
+      partitions.get(quarter).addAll(Collections.nCopies(rowCount, (quarter - 10) * HOUR / 4));
+      runFor(quarter == 0 ? 0 : 8_000);
+    }
+    assertThat(closedStarts).hasSize(4);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The entries of a {@link TimeJumpFilter} from an undecided jump on. Counts them, and bounds the
@@ -145,6 +146,18 @@ final class JumpRun {
   boolean outnumbersRecordsThrough(long time) {
     int length = getContestedLength();
     return 2 * jumpIndexes.get(0, length).cardinality() > length && minContradictingTime <= time;
+  }
+
+  /**
+   * Summarizes the times up to {@code maxTime} of the contested jumps, or if {@code ofJumps} is
+   * false, of the other contested entries that have a time.
+   */
+  LongSummaryStatistics summarizeContestedTimes(boolean ofJumps, long maxTime) {
+    return IntStream.range(0, getContestedLength())
+        .filter(index -> jumpIndexes.get(index) == ofJumps)
+        .mapToLong(index -> entries.get(index).time())
+        .filter(time -> time != NO_TIME && time <= maxTime)
+        .summaryStatistics();
   }
 
   boolean isRefuted() {

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.source;
 
 import io.weir.runtime.record.Times;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -258,10 +259,13 @@ final class TimeJumpFilter {
     return run.getMaxJumpTime();
   }
 
-  /** Confirms the jumps up to {@code time} that the partition's reporting interval explains. */
+  /**
+   * Confirms the jumps up to {@code time} that the partition's reporting interval explains, and a
+   * first time that lacks only the span.
+   */
   void confirmPlausibleJumps(long time) {
     while (!run.isEmpty()
-        && partition.logTime != Times.UNKNOWN
+        && (partition.logTime != Times.UNKNOWN || run.findStreakTime() != Times.END)
         && run.getMinJumpTime() <= time
         && isPlausible(run.getMinJumpTime())) {
       forceDecision(time);
@@ -278,6 +282,8 @@ final class TimeJumpFilter {
   private void forceDecision(long time) {
     if (!run.isContested()) {
       confirmRun(run.getMinJumpTime());
+    } else if (outweighsStoppedClock(time)) {
+      confirmContestedJumps();
     } else if (run.findStreakTime() <= Math.min(time, Times.END - 1)) {
       confirmRun(run.findStreakTime());
     } else {
@@ -346,7 +352,9 @@ final class TimeJumpFilter {
   /** Decides or releases the run if its last entry has made that due. */
   private void decideExtendedRun() {
     long streakTime = run.findStreakTime();
-    if (run.isConfirmed()) {
+    if ((run.isConfirmed() || run.isFull()) && outweighsStoppedClock(streakTime)) {
+      confirmContestedJumps();
+    } else if (run.isConfirmed()) {
       confirmRun(Math.min(streakTime, run.getMinJumpTime()));
     } else if (run.mustReleaseFirstRecords()) {
       long logTime = Times.UNKNOWN;
@@ -364,6 +372,30 @@ final class TimeJumpFilter {
       emitRun(run.getEntries().size(), Times.UNKNOWN, Times.END);
       run.discardRecords(time -> isFarBehind(time, partition.logTime));
     }
+  }
+
+  /**
+   * Returns true if the contested jumps up to {@code maxTime} continue the reporting interval, and
+   * rejecting them would lose no fewer records than a stopped clock has written between them.
+   */
+  private boolean outweighsStoppedClock(long maxTime) {
+    if (!settings.rules().holdsJumpRecords()) {
+      return false;
+    }
+    LongSummaryStatistics jumps = run.summarizeContestedTimes(true, maxTime);
+    LongSummaryStatistics others = run.summarizeContestedTimes(false, Times.END);
+    return jumps.getCount() >= Math.max(MIN_CONFIRMATION_COUNT, others.getCount())
+        && others.getMax() <= partition.logTime
+        && isPlausible(jumps.getMin())
+        && (settings.rules().keepsLogTimeOrder() || !isPlausible(jumps.getMax()));
+  }
+
+  /** Confirms the lowest contested jump, and adds all entries again. */
+  private void confirmContestedJumps() {
+    List<Entry> entries = run.getEntries();
+    advanceLogTime(run.summarizeContestedTimes(true, Times.END).getMin());
+    run = new JumpRun(settings);
+    replayEntries(entries, false);
   }
 
   private void confirmRun(long time) {
@@ -410,14 +442,14 @@ final class TimeJumpFilter {
 
   /**
    * Returns true if that entry is a jump which the log has reached at {@code reachedTime}. It must
-   * be nearer to that than to the log time, unless it is a first time that makes no record late.
+   * be nearer to that than to the log time, unless it makes no record at that time late.
    */
   private boolean isReachedJump(int index, long reachedTime) {
     long time = partition.clampTime(run.getEntries().get(index).time());
     long leadMillis = time - partition.logTime;
     return run.isJumpIndex(index)
         && time <= Times.addMillis(reachedTime, settings.disorderMillis())
-        && ((history.stepCount() <= 1 && leadMillis <= settings.maxDelayMillis())
+        && (leadMillis <= settings.maxDelayMillis()
             || Times.subtractMillis(reachedTime, leadMillis) < time);
   }
 

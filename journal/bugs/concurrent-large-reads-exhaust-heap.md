@@ -5,9 +5,10 @@
 - **Cause.** The held records were not it: they have a few bytes. The versions' partition got its log time only at its end, so all tasks began their lookups at once.
   Each read overran, and the scheduler added a thread for the next task. Two heap dumps had 11 threads in such a read, 8 buffers of 10 MB, and 5 or 6 decoded versions of earlier lookups.
   The scheduler's limit on large actions is a timing rule: it covers an action only after its allocation, and only for 1 s.
-- **Fix.** `LargeValueBudget`: an action reserves a value above 256 KiB before it reads a version, joins a record's fragments or reads a join's waiting records. One attempt's reservations on a worker total an eighth of the heap.
-  The budget is not shared between jobs, since a blocked function of one would stop the others.
+  Senders had the same fault: on a saturated machine, a grant made 35 threads of a default worker read and split their spilled records of 16 MB at once.
+- **Fix.** `LargeValueBudget`: an action reserves a value above 256 KiB before it reads a version, joins a record's fragments or reads a spilled frame or a join's waiting records. One attempt's reservations on a worker total an eighth of the heap.
+  The budget is not shared between jobs, since a blocked function of one would stop the others. A lookup also no longer retains the task's previous large version.
 - **Rejected.** A longer limit in the scheduler still depends on timing, and lets long functions starve other jobs.
 - **Test.** `LargeVersionHeapTest` with its original job, and `LargeValueBudgetTest`.
 - **Cost.** A `512m` worker processes two values of 10 MB of one job at a time, also if its function blocks. A waiting task handles no marker. Each action reads one more thread-local value; not timed.
-- **Not covered.** Large values of other state, and those that a function creates, have only the scheduler's limit.
+- **Not covered.** Large values of other state, and those that a function creates, have only the scheduler's limit. A broadcast join holds the versions of a whole batch of lookups.

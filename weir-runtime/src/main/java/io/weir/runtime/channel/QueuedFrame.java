@@ -38,6 +38,7 @@ final class QueuedFrame {
 
   byte[] getBytes() {
     if (bytes == null) {
+      LargeValueBudget.reserveBytes(length);
       bytes = FrameCompressor.decompressFrame(requireNonNull(blob).readBytes());
     }
     return bytes;

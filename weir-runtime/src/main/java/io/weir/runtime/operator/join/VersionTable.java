@@ -86,8 +86,7 @@ final class VersionTable {
   }
 
   private @Nullable Object findInHistory(StateKey key, long time) {
-    RecentLookups oversized = oversizedLookups.get();
-    Object value = oversized == null ? RecentLookups.MISS : oversized.findValue(key, time);
+    Object value = findOversizedValue(key, time);
     if (value != RecentLookups.MISS) {
       return value;
     }
@@ -96,6 +95,12 @@ final class VersionTable {
     value = history.findValue(time, codec, key, lookups);
     accountChange(history, previousBytes);
     return value;
+  }
+
+  /** A local variable of the caller would retain the earlier value while it reads the next one. */
+  private @Nullable Object findOversizedValue(StateKey key, long time) {
+    RecentLookups oversized = oversizedLookups.get();
+    return oversized == null ? RecentLookups.MISS : oversized.findValue(key, time);
   }
 
   private VersionHistory getHistory(StateKey key) {

@@ -48,6 +48,9 @@ It now computes both extreme orders, and a job whose lookups differ between them
 Sorting such ties by timestamp would make the output unique. Ascending order contradicts the emission order of a function with timers, whose timer runs after the records of its log time and has the lowest timestamp.
 Descending order contradicts it for a timer that is set behind the watermark. Either would exchange a choice between two valid outputs for a violation of the order of emission, so neither was built.
 
+The [roots of result paths](bugs/reduce-with-another-key-reorders.md) now sort a timer's result after that of an interval join. No test shows this: in three attempts the timer's result also came last without roots.
+Two windows or two interval joins [still tied](bugs/united-aggregations-tie.md), and now have one order too. Pairs of one join and key with one log time keep their order of emission, which follows their input's arrival.
+
 ## A `reduce` with another key
 
 The planner cannot compare two key functions, and up to 0.4.0 such a `reduce` lost the order. [Roots in the result paths](bugs/reduce-with-another-key-reorders.md) now keep it, without a migration. The refusals remain for the stored paths that have none.

@@ -102,10 +102,13 @@ public final class VersionOrder {
   private static boolean mergesPaths(
       PhysicalGraph graph, PhysicalGraph.Edge edge, Set<String> sortedNames) {
     Node consumer = edge.consumer();
-    return (carriesVersions(edge)
-            || (PhysicalGraph.isStatefulProcess(consumer) && sortedNames.contains(consumer.name())))
-        && graph.getInputProperties(consumer, edge.input().port()).order()
-            == StreamProperties.Order.MULTIPLE_PATHS;
+    boolean sorted =
+        PhysicalGraph.isStatefulProcess(consumer) && sortedNames.contains(consumer.name());
+    StreamProperties input = graph.getInputProperties(consumer, edge.input().port());
+    // United aggregations have no partition that could take several paths, but their results tie.
+    return input.order() == StreamProperties.Order.MULTIPLE_PATHS
+        ? sorted || carriesVersions(edge)
+        : sorted && input.updates() == StreamProperties.Updates.NEED_STAMPS;
   }
 
   /** Returns true if a window stores the records of {@code edge}, and their offsets can tie. */

@@ -32,10 +32,12 @@ public final class ResultPath implements Comparable<ResultPath> {
   /**
    * Returns the common prefix of one key's results that have no input record. A function's timers
    * run after its records of that log time, so roots ascend with {@code statefulDepth}, which is 0
-   * for a window or an interval join.
+   * for a window or an interval join. Two operators of one depth have different roots, since their
+   * sequence numbers depend on timing.
    */
-  public static ResultPath createRoot(int statefulDepth, long keyHash) {
-    return new ResultPath(new long[] {AGGREGATION_INDEX, MIN_ROOT_RANK + statefulDepth, keyHash});
+  public static ResultPath createRoot(int statefulDepth, String operatorName, long keyHash) {
+    long hash = keyHash ^ operatorName.hashCode();
+    return new ResultPath(new long[] {AGGREGATION_INDEX, MIN_ROOT_RANK + statefulDepth, hash});
   }
 
   public static ResultPath readFrom(ByteReader input) {

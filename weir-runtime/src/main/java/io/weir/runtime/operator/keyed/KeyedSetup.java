@@ -56,7 +56,9 @@ public record KeyedSetup(
   /** Sets the root for the next results of {@code key}, which have no input position. */
   public void startResultPath(StateKey key) {
     if (rootDepth.isPresent()) {
-      context.record().setResultPath(ResultPath.createRoot(rootDepth.getAsInt(), key.hash));
+      context
+          .record()
+          .setResultPath(ResultPath.createRoot(rootDepth.getAsInt(), node.name(), key.hash));
     }
   }
 

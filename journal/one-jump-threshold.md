@@ -40,6 +40,9 @@ Where a refutation can reject a record, it needs four consecutive records too. [
 
 `JumpThresholdPropertyTest` inserts up to three misdated records in a row, or one delayed record, into dense, sparse and quarter-hourly logs, before windows, joins and sorted joins, with restores. On 0.4.0, 29 of its 70 cases fail.
 
+A separate comparison restored the filter of 0.4.0 into this one and the reverse, at every record of 20,000 random logs of up to 33 records, without tombstones, spills or idle times.
+No record was lost, repeated or reordered, and no correct one was rejected that both rules accept. A real cluster changed its release four times with held first records and jumps, and joined all 35 records exactly.
+
 ## Cost
 
 The filter did not get smaller: its files gained about 40 lines, since the waiting refutation and the short logs took more than the exceptions freed. Records that bypass the filter take the same path as before.

@@ -51,6 +51,13 @@ With `ofLogTime()`, those within 5 minutes get the confirmed time, as that decla
 A position identifies a log by a bounded prefix or batch. A new log that repeats some records of the former one thus equals one whose producer has sent equal records again, and both count them.
 Such a partition first kept its log time as its own: a recreated topic with 100 older records put them all into the open window, 160 for 60. That time is now imposed, so they are `LATE`.
 
+A prototype rejected every record of a replaced log up to that time, also within the lateness. It passed `PositionRepairTest`, and was not kept: it rejects the new records of those times, which fails a job without a sink for rejects,
+and it misses a repeated record with a new timestamp. A digest of the former records cannot separate a repetition from an equal new record either. Only an identifier in the record can, which Weir does not know.
+
+No rule removes the timing from an idle timeout. Take two runs with one log, in which a record is appended before the timeout in the first, and after it in the second.
+The second must close the window before the record exists, or the timeout has no effect. The first cannot know that, and must accept the record, as a job without a timeout does.
+An added partition is the same case: windows close before it exists. Equal results need the silence in the log, as heartbeats, or a fixed set of partitions. Both exist, so nothing was built.
+
 ## Evidence
 
 `EventTimePropertyTest` compares a live run, with other clocks, pauses, restarts and regions, with a replay, and checks the replay against the records' own times.

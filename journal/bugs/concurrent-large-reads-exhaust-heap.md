@@ -8,6 +8,7 @@
   Senders had the same fault: on a saturated machine, a grant made 35 threads of a default worker read and split their spilled records of 16 MB at once.
 - **Fix.** `LargeValueBudget`: an action reserves a value above 256 KiB before it reads a version, joins a record's fragments or reads a spilled frame or a join's waiting records. One attempt's reservations on a worker total an eighth of the heap.
   The budget is not shared between jobs, since a blocked function of one would stop the others. A lookup also no longer retains the task's previous large version.
+- **Failed attempt.** With only the reservations of a join and a receiver, the test still failed in 1 of 5 runs. No dump was taken; waiting tasks retained their previous versions then.
 - **Rejected.** A longer limit in the scheduler still depends on timing, and lets long functions starve other jobs.
 - **Test.** `LargeVersionHeapTest` with its original job, and `LargeValueBudgetTest`.
 - **Cost.** A `512m` worker processes two values of 10 MB of one job at a time, also if its function blocks. A waiting task handles no marker. Each action reads one more thread-local value; not timed.

@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.window;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.record.InputPositions;
 import io.weir.runtime.record.RecordBatch;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.state.keyed.EntryBatch;
@@ -102,9 +103,9 @@ final class PaneBatch {
     return records.timestamps[recordIndexes[entries.getIndex()]];
   }
 
-  /** Appends the {@link InputPosition} of the current entry. */
+  /** Appends the {@linkplain InputPositions position} of the current entry. */
   void writePosition(ByteWriter output) {
-    InputPosition.writePosition(array, records.starts[recordIndexes[entries.getIndex()]], output);
+    InputPositions.writePosition(array, records.starts[recordIndexes[entries.getIndex()]], output);
   }
 
   /** Moves {@code cursor} past all records. */

@@ -158,15 +158,21 @@ abstract sealed class RecordPanes implements Panes {
   @SuppressWarnings("ArrayRecordComponent")
   record Element(long timestamp, byte[] value) {}
 
-  private record DecodedElement(Element element, Object value, InputPosition position) {}
-
-  /** Independent of the order of arrival. The bytes decide only between equal positions. */
-  private static final Comparator<DecodedElement> RECORD_ORDER =
-      (left, right) -> {
-        int order = Long.compare(left.element().timestamp(), right.element().timestamp());
-        order = order != 0 ? order : left.position().compareTo(right.position());
-        return order != 0 ? order : Arrays.compare(left.element().value(), right.element().value());
-      };
+  /** The element's position follows {@code valueLength} bytes. Format 4 has stored none. */
+  private record DecodedElement(Element element, Object value, int valueLength) {
+    /** Independent of the order of arrival. The value decides only between equal positions. */
+    int compareOrder(DecodedElement other) {
+      if (element.timestamp() != other.element.timestamp()) {
+        return Long.compare(element.timestamp(), other.element.timestamp());
+      }
+      byte[] left = element.value();
+      byte[] right = other.element.value();
+      int order =
+          Arrays.compareUnsigned(
+              left, valueLength, left.length, right, other.valueLength, right.length);
+      return order != 0 ? order : Arrays.compare(left, right);
+    }
+  }
 
   private static final Comparator<Element> REFERENCE_ORDER =
       Comparator.comparing(Element::value, Arrays::compare);
@@ -248,9 +254,9 @@ abstract sealed class RecordPanes implements Panes {
     for (Element element : elements) {
       var input = new ByteReader(element.value());
       Object value = ports.get(port).codec.readValue(input);
-      decoded.add(new DecodedElement(element, value, InputPosition.readFrom(input)));
+      decoded.add(new DecodedElement(element, value, input.getPosition()));
     }
-    decoded.sort(RECORD_ORDER);
+    decoded.sort(DecodedElement::compareOrder);
     var records = new ArrayList<>(decoded.size());
     decoded.forEach(element -> records.add(element.value()));
     return records;

@@ -15,6 +15,13 @@ public interface Blob {
     return equals(other);
   }
 
+  /**
+   * Declares that this new blob equals the bytes of {@code source} from the index {@code start}. If
+   * {@code source} is stored, checkpoints then refer to that range and do not write this blob. It
+   * must replace {@code source} in the next checkpoint, since the range may be deleted otherwise.
+   */
+  default void shareStoredRange(Blob source, int start) {}
+
   /** Moves the bytes from memory to local disk or, if that fails, with the next checkpoint. */
   void spillBytes();
 

@@ -4,6 +4,7 @@ import io.weir.state.Blob;
 import io.weir.state.file.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A blob in memory, in a local spill file, or in the checkpoint object that first contained it. */
@@ -73,6 +74,20 @@ final class StoredBlob implements Blob {
         || (other instanceof StoredBlob stored
             && getLocation() instanceof BlobLocation own
             && own.equals(stored.getLocation()));
+  }
+
+  @Override
+  public void shareStoredRange(Blob source, int start) {
+    Objects.checkFromIndexSize(start, length, source.getLength());
+    if (((StoredBlob) source).getLocation() instanceof BlobLocation stored) {
+      markStored(
+          new BlobLocation(
+              stored.checkpointId(),
+              stored.objectIndex(),
+              stored.offset() + start,
+              length,
+              computeChecksum()));
+    }
   }
 
   @Override

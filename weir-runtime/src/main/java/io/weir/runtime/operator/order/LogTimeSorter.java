@@ -31,9 +31,6 @@ public final class LogTimeSorter implements Operator {
   private static final String START_SECTION = "log-time-order-start";
   private static final int MAX_GROUP_LENGTH = 64;
 
-  /** Each checkpoint copies the records in memory, and refers to the spilled ones. */
-  private static final long MAX_HEAP_BYTES = 512 * 1024;
-
   /** Precedes all other keys. */
   private static final Stamp UNSORTED = new Stamp(Times.UNKNOWN, 0);
 
@@ -101,8 +98,7 @@ public final class LogTimeSorter implements Operator {
   }
 
   private static MergeBuffer createBuffer(OperatorContext context) {
-    return new MergeBuffer(
-        context.storage(), () -> Math.min(MAX_HEAP_BYTES, context.memoryBytes()));
+    return new MergeBuffer(context.storage(), context.memoryLimit());
   }
 
   private static Stream<byte[]> streamRecords(OperatorContext context) {

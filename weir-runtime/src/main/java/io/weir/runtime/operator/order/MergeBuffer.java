@@ -15,11 +15,19 @@ import java.util.function.LongSupplier;
 /**
  * Holds records until the frontier has passed their stamps, and releases them in stamp order: a
  * stable external merge sort of the runs in which they arrive.
+ *
+ * <p>A checkpoint writes the records that have arrived since the previous one, and refers to the
+ * remainder of the other runs. Short runs are merged in tiers, since each reference takes space in
+ * each checkpoint and a request in a restore. See journal/bugs/lagging-versions-fill-store.md.
  */
 final class MergeBuffer {
   private static final int MAX_CHUNK_BYTES = 256 * 1024;
   private static final int MIN_CHUNKS_PER_BUDGET = 8;
   private static final int RUN_OVERHEAD_BYTES = 128;
+  private static final int MAX_MERGE_FAN_IN = 32;
+
+  /** A run that has this fraction of a chunk is not merged again. */
+  private static final int MAX_FINAL_RUNS_PER_CHUNK = 4;
 
   private final JobStorage storage;
   private final LongSupplier memoryBytes;
@@ -50,13 +58,13 @@ final class MergeBuffer {
   void finishRun() {
     int length = openRun.getPosition();
     if (length > 0) {
-      var run = new SortedRun(nextSequence++, openRun.toByteArray());
+      var run = new SortedRun(nextSequence++, SortedRun.INPUT_TIER, openRun.toByteArray());
       if (length > 2 * chunkBytes) {
         openRun = new ByteWriter();
       }
       openRun.setPosition(0);
       runs.add(run);
-      minLogTime = Math.min(minLogTime, run.minLogTime);
+      minLogTime = Math.min(minLogTime, run.getMinLogTime());
       byteCount += length;
       heapBytes += length + RUN_OVERHEAD_BYTES;
       if (heapBytes > memoryBytes.getAsLong()) {
@@ -90,7 +98,7 @@ final class MergeBuffer {
     }
     minLogTime = Times.END;
     for (SortedRun run : runs) {
-      minLogTime = Math.min(minLogTime, run.minLogTime);
+      minLogTime = Math.min(minLogTime, run.getMinLogTime());
       run.evictIfUnused();
     }
   }
@@ -109,17 +117,11 @@ final class MergeBuffer {
 
   /** Adds the records to {@code snapshot}, and their blob indexes to {@code blobIndexes}. */
   void writeRecords(SnapshotWriter snapshot, List<Integer> blobIndexes) {
-    var unspilled = new ByteWriter();
-    for (SortedRun run :
-        runs.stream().sorted(Comparator.comparingLong(held -> held.sequence)).toList()) {
-      if (run.isSpilled()) {
-        blobIndexes.add(run.addToSnapshot(snapshot, storage));
-      } else {
-        run.copyRemainingRecords(unspilled);
-      }
-    }
-    if (unspilled.getPosition() > 0) {
-      blobIndexes.add(snapshot.addCopy(unspilled.getArray(), 0, unspilled.getPosition()));
+    mergeRuns(false);
+    minLogTime = Times.END;
+    for (SortedRun run : listRunsByArrival()) {
+      blobIndexes.add(snapshot.addBlob(run.updateBlob(storage)));
+      minLogTime = Math.min(minLogTime, run.getMinLogTime());
     }
   }
 
@@ -127,21 +129,74 @@ final class MergeBuffer {
     runs.forEach(SortedRun::releaseBlob);
   }
 
-  /** Merges the runs in memory into consecutive chunks on disk. */
   private void spillRuns() {
-    var unspilled = new PriorityQueue<>(runs.stream().filter(run -> !run.isSpilled()).toList());
-    runs.removeIf(run -> !run.isSpilled());
+    mergeRuns(true);
+    runs.stream().filter(run -> !run.isSpilled()).forEach(run -> run.spillRecords(storage));
     heapBytes = 0;
-    var chunk = new ByteWriter();
-    while (!unspilled.isEmpty()) {
-      moveFirstRecord(unspilled, chunk);
-      if (chunk.getPosition() >= chunkBytes || unspilled.isEmpty()) {
-        var run = new SortedRun(nextSequence++, chunk.toByteArray());
-        run.spillRecords(storage);
-        runs.add(run);
+  }
+
+  private List<SortedRun> listRunsByArrival() {
+    return runs.stream().sorted(Comparator.comparingLong(run -> run.sequence)).toList();
+  }
+
+  /**
+   * Merges the input runs, and each group of runs of one tier that cannot grow further. A group is
+   * consecutive in the order of arrival, which keeps the order of records with equal stamps.
+   */
+  private void mergeRuns(boolean mergesPartialGroups) {
+    List<SortedRun> ordered = listRunsByArrival();
+    runs.clear();
+    for (int start = 0, end; start < ordered.size(); start = end) {
+      int tier = ordered.get(start).getTier();
+      long groupBytes = 0;
+      boolean full = false;
+      for (end = start; !full && end < ordered.size() && ordered.get(end).getTier() == tier; ) {
+        groupBytes += ordered.get(end++).getRemainingBytes();
+        full =
+            tier != SortedRun.INPUT_TIER
+                && (end - start == MAX_MERGE_FAN_IN || groupBytes >= chunkBytes);
+      }
+      List<SortedRun> group = ordered.subList(start, end);
+      boolean complete = full || (end < ordered.size() && ordered.get(end).getTier() > tier);
+      if (tier == SortedRun.INPUT_TIER
+          || (tier != SortedRun.FINAL_TIER && (complete || mergesPartialGroups))) {
+        mergeGroup(group, tier, groupBytes);
+      } else {
+        runs.addAll(group);
+      }
+    }
+    heapBytes =
+        runs.stream()
+            .filter(run -> !run.isSpilled())
+            .mapToLong(run -> run.getRemainingBytes() + RUN_OVERHEAD_BYTES)
+            .sum();
+  }
+
+  /** The input runs are the newest, and become consecutive chunks. Others become one run. */
+  private void mergeGroup(List<SortedRun> group, int tier, long groupBytes) {
+    if (group.size() == 1) {
+      group.getFirst().setTier(selectNextTier(tier, groupBytes));
+      runs.add(group.getFirst());
+      return;
+    }
+    boolean splits = tier == SortedRun.INPUT_TIER;
+    var queue = new PriorityQueue<>(group);
+    var chunk = new ByteWriter((int) Math.min(groupBytes, 2 * chunkBytes));
+    while (!queue.isEmpty()) {
+      moveFirstRecord(queue, chunk);
+      if (queue.isEmpty() || (splits && chunk.getPosition() >= chunkBytes)) {
+        runs.add(
+            new SortedRun(
+                splits ? nextSequence++ : group.getFirst().sequence,
+                selectNextTier(tier, chunk.getPosition()),
+                chunk.toByteArray()));
         chunk.setPosition(0);
       }
     }
+  }
+
+  private int selectNextTier(int tier, long runBytes) {
+    return runBytes * MAX_FINAL_RUNS_PER_CHUNK >= chunkBytes ? SortedRun.FINAL_TIER : tier + 1;
   }
 
   /** Returns false if the record was the last of its run. */

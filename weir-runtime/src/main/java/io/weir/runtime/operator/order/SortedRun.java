@@ -6,7 +6,6 @@ import io.weir.api.io.ByteWriter;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
-import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.checkpoint.JobStorage;
 import java.util.Arrays;
@@ -14,25 +13,55 @@ import org.jspecify.annotations.Nullable;
 
 /** Records in stamp order, in memory or on local disk. Runs compare by their next record. */
 final class SortedRun implements Comparable<SortedRun> {
-  private record Spill(Blob blob, Frontier minOffsets) {}
+  /** The tier of a run that is as it arrived. */
+  static final int INPUT_TIER = 0;
+
+  /** The tier of a run that is not merged again. */
+  static final int FINAL_TIER = Integer.MAX_VALUE;
 
   /** Ascends with the arrival of the runs, and orders records with equal stamps. */
   final long sequence;
 
-  /** A lower bound on the log times of the remaining records. */
-  final long minLogTime;
-
+  private int tier;
+  private long minLogTime;
   private byte @Nullable [] records;
-  private @Nullable Spill spill;
+
+  /** Has the same bytes as {@code records}, from the first snapshot or spill on. */
+  private @Nullable Blob blob;
+
+  /** Null unless the run is spilled. */
+  private @Nullable Frontier minOffsets;
+
+  private int length;
   private int position;
   private int positionAtEviction;
   private Stamp nextStamp;
 
-  SortedRun(long sequence, byte[] records) {
+  SortedRun(long sequence, int tier, byte[] records) {
     this.sequence = sequence;
+    this.tier = tier;
     this.records = records;
+    length = records.length;
     minLogTime = Records.findMinLogTime(records);
     nextStamp = Records.getStamp(records, 0);
+  }
+
+  /** Returns the number of merges that led to this run, or {@link #FINAL_TIER}. */
+  int getTier() {
+    return tier;
+  }
+
+  void setTier(int tier) {
+    this.tier = tier;
+  }
+
+  /** Returns a lower bound on the log times of the remaining records. */
+  long getMinLogTime() {
+    return minLogTime;
+  }
+
+  int getRemainingBytes() {
+    return length - position;
   }
 
   Stamp getNextStamp() {
@@ -40,7 +69,7 @@ final class SortedRun implements Comparable<SortedRun> {
   }
 
   boolean isSpilled() {
-    return spill != null;
+    return minOffsets != null;
   }
 
   /** Moves the next record to {@code output}. Returns false if it was the last. */
@@ -50,6 +79,7 @@ final class SortedRun implements Comparable<SortedRun> {
     position += Records.getLength(array, position);
     if (position == array.length) {
       releaseBlob();
+      records = null;
       return false;
     }
     nextStamp = Records.getStamp(array, position);
@@ -57,49 +87,63 @@ final class SortedRun implements Comparable<SortedRun> {
   }
 
   void spillRecords(JobStorage storage) {
-    var minOffsets = new Frontier();
-    lowerFrontier(minOffsets);
-    spill = new Spill(storage.createBlob(loadRecords()), minOffsets);
-    spill.blob().spillBytes();
+    var offsets = new Frontier();
+    lowerFrontier(offsets);
+    updateBlob(storage).spillBytes();
+    minOffsets = offsets;
+    tier = FINAL_TIER;
     records = null;
   }
 
   /** Frees the memory of a spilled run that has not advanced since the previous call. */
   void evictIfUnused() {
-    if (spill != null && position == positionAtEviction) {
+    if (isSpilled() && position == positionAtEviction) {
       records = null;
     }
     positionAtEviction = position;
   }
 
   void lowerFrontier(Frontier frontier) {
-    if (spill != null) {
-      frontier.lowerTo(spill.minOffsets());
+    if (minOffsets != null) {
+      frontier.lowerTo(minOffsets);
     } else {
       frontier.lowerToRecords(loadRecords(), position, loadRecords().length);
     }
   }
 
-  void copyRemainingRecords(ByteWriter output) {
-    byte[] array = loadRecords();
-    output.writeBytes(array, position, array.length - position);
-  }
-
-  /** Adds the remaining records of a spilled run, and returns their blob index. */
-  int addToSnapshot(SnapshotWriter snapshot, JobStorage storage) {
-    if (position > 0) {
-      // A stored blob stays readable only while each checkpoint refers to it.
-      records = Arrays.copyOfRange(loadRecords(), position, loadRecords().length);
-      position = 0;
-      releaseBlob();
-      spillRecords(storage);
+  /** Returns a blob of the remaining records, which shares the stored bytes of its predecessor. */
+  Blob updateBlob(JobStorage storage) {
+    if (blob != null && position == 0) {
+      return blob;
     }
-    return snapshot.addBlob(requireNonNull(spill).blob());
+    boolean evicted = records == null;
+    byte[] remaining = loadRecords();
+    if (position > 0) {
+      remaining = Arrays.copyOfRange(remaining, position, remaining.length);
+      minLogTime = Records.findMinLogTime(remaining);
+    }
+    Blob updated = storage.createBlob(remaining);
+    if (blob != null) {
+      updated.shareStoredRange(blob, position);
+      blob.releaseBlob();
+    }
+    blob = updated;
+    records = evicted ? null : remaining;
+    positionAtEviction -= position;
+    length = remaining.length;
+    position = 0;
+    if (isSpilled()) {
+      var offsets = new Frontier();
+      offsets.lowerToRecords(remaining, 0, remaining.length);
+      minOffsets = offsets;
+      updated.spillBytes();
+    }
+    return updated;
   }
 
   void releaseBlob() {
-    if (spill != null) {
-      spill.blob().releaseBlob();
+    if (blob != null) {
+      blob.releaseBlob();
     }
   }
 
@@ -111,7 +155,7 @@ final class SortedRun implements Comparable<SortedRun> {
 
   byte[] loadRecords() {
     if (records == null) {
-      records = requireNonNull(spill).blob().readBytes();
+      records = requireNonNull(blob).readBytes();
     }
     return records;
   }

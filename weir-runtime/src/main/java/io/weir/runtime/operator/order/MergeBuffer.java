@@ -17,21 +17,16 @@ import java.util.function.LongSupplier;
  * stable external merge sort of the runs in which they arrive.
  *
  * <p>A checkpoint writes the records that have arrived since the previous one, and refers to the
- * remainder of the other runs. Short runs are merged in tiers, since each reference takes space in
- * each checkpoint and a request in a restore. See journal/bugs/lagging-versions-fill-store.md.
+ * remainder of the other runs. Short runs are merged in {@link MergeTiers}.
  */
 final class MergeBuffer {
-  private static final int MAX_CHUNK_BYTES = 256 * 1024;
   private static final int MIN_CHUNKS_PER_BUDGET = 8;
   private static final int RUN_OVERHEAD_BYTES = 128;
-  private static final int MAX_MERGE_FAN_IN = 32;
-
-  /** A run that has this fraction of a chunk is not merged again. */
-  private static final int MAX_FINAL_RUNS_PER_CHUNK = 4;
 
   private final JobStorage storage;
   private final LongSupplier memoryBytes;
   private final long chunkBytes;
+  private final MergeTiers tiers;
   private final PriorityQueue<SortedRun> runs = new PriorityQueue<>();
   private ByteWriter openRun = new ByteWriter();
   private Stamp lastStamp = Stamp.NONE;
@@ -43,7 +38,8 @@ final class MergeBuffer {
   MergeBuffer(JobStorage storage, LongSupplier memoryBytes) {
     this.storage = storage;
     this.memoryBytes = memoryBytes;
-    chunkBytes = Math.clamp(memoryBytes.getAsLong() / MIN_CHUNKS_PER_BUDGET, 1, MAX_CHUNK_BYTES);
+    chunkBytes = Math.clamp(memoryBytes.getAsLong() / MIN_CHUNKS_PER_BUDGET, 1, MergeTiers.MAX_CHUNK_BYTES);
+    tiers = new MergeTiers(chunkBytes);
   }
 
   /** Adds the record with {@code stamp}. It counts as held after {@link #finishRun}. */
@@ -58,7 +54,7 @@ final class MergeBuffer {
   void finishRun() {
     int length = openRun.getPosition();
     if (length > 0) {
-      var run = new SortedRun(nextSequence++, SortedRun.INPUT_TIER, openRun.toByteArray());
+      var run = new SortedRun(nextSequence++, MergeTiers.INPUT_TIER, openRun.toByteArray());
       if (length > 2 * chunkBytes) {
         openRun = new ByteWriter();
       }
@@ -139,32 +135,13 @@ final class MergeBuffer {
     return runs.stream().sorted(Comparator.comparingLong(run -> run.sequence)).toList();
   }
 
-  /**
-   * Merges the input runs, and each group of runs of one tier that cannot grow further. A group is
-   * consecutive in the order of arrival, which keeps the order of records with equal stamps.
-   */
+  /** Each group is consecutive in the order of arrival, so equal stamps keep their order. */
   private void mergeRuns(boolean mergesPartialGroups) {
     List<SortedRun> ordered = listRunsByArrival();
     runs.clear();
-    for (int start = 0, end; start < ordered.size(); start = end) {
-      int tier = ordered.get(start).getTier();
-      long groupBytes = 0;
-      boolean full = false;
-      for (end = start; !full && end < ordered.size() && ordered.get(end).getTier() == tier; ) {
-        groupBytes += ordered.get(end++).getRemainingBytes();
-        full =
-            tier != SortedRun.INPUT_TIER
-                && (end - start == MAX_MERGE_FAN_IN || groupBytes >= chunkBytes);
-      }
-      List<SortedRun> group = ordered.subList(start, end);
-      boolean complete = full || (end < ordered.size() && ordered.get(end).getTier() > tier);
-      if (tier == SortedRun.INPUT_TIER
-          || (tier != SortedRun.FINAL_TIER && (complete || mergesPartialGroups))) {
-        mergeGroup(group, tier, groupBytes);
-      } else {
-        runs.addAll(group);
-      }
-    }
+    tiers
+        .findGroups(ordered, SortedRun::getTier, SortedRun::getRemainingBytes, mergesPartialGroups)
+        .forEach(this::mergeGroup);
     heapBytes =
         runs.stream()
             .filter(run -> !run.isSpilled())
@@ -173,13 +150,15 @@ final class MergeBuffer {
   }
 
   /** The input runs are the newest, and become consecutive chunks. Others become one run. */
-  private void mergeGroup(List<SortedRun> group, int tier, long groupBytes) {
+  private void mergeGroup(List<SortedRun> group) {
+    int tier = group.getFirst().getTier();
+    boolean splits = tier == MergeTiers.INPUT_TIER;
+    long groupBytes = group.stream().mapToLong(SortedRun::getRemainingBytes).sum();
     if (group.size() == 1) {
-      group.getFirst().setTier(selectNextTier(tier, groupBytes));
+      group.getFirst().setTier(splits ? tiers.selectNextTier(tier, groupBytes) : tier);
       runs.add(group.getFirst());
       return;
     }
-    boolean splits = tier == SortedRun.INPUT_TIER;
     var queue = new PriorityQueue<>(group);
     var chunk = new ByteWriter((int) Math.min(groupBytes, 2 * chunkBytes));
     while (!queue.isEmpty()) {
@@ -188,15 +167,11 @@ final class MergeBuffer {
         runs.add(
             new SortedRun(
                 splits ? nextSequence++ : group.getFirst().sequence,
-                selectNextTier(tier, chunk.getPosition()),
+                tiers.selectNextTier(tier, chunk.getPosition()),
                 chunk.toByteArray()));
         chunk.setPosition(0);
       }
     }
-  }
-
-  private int selectNextTier(int tier, long runBytes) {
-    return runBytes * MAX_FINAL_RUNS_PER_CHUNK >= chunkBytes ? SortedRun.FINAL_TIER : tier + 1;
   }
 
   /** Returns false if the record was the last of its run. */

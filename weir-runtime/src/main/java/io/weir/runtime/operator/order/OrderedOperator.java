@@ -69,6 +69,7 @@ public final class OrderedOperator implements Operator {
   private final boolean forwardsBareRecords;
   private final MergeBuffer stamped;
   private final ReorderBuffer buffer = new ReorderBuffer();
+  private final RecordSegments segments;
   private final SpilledRecords spilled;
   private final RecordCursor released;
   private Frontier awaitedOrigins = new Frontier();
@@ -110,6 +111,7 @@ public final class OrderedOperator implements Operator {
         inputFrontier != null
             ? origin -> hasProvisionalRecords() ? 0 : inputFrontier.applyAsLong(origin)
             : _ -> requireNonNull(inputStamp).get().isNone() ? 0 : Long.MAX_VALUE;
+    this.segments = new RecordSegments(context.storage());
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
     this.released = new RecordCursor(context.record());
     if (inheritsSortedRecords(context, delegate)) {
@@ -273,10 +275,7 @@ public final class OrderedOperator implements Operator {
       blobs.add(snapshot.addCopy(released.getArray(), released.getPosition(), released.getEnd()));
     }
     spilled.listBlobs().forEach(blob -> blobs.add(snapshot.addBlob(blob)));
-    ByteWriter held = buffer.getHeldRecords();
-    if (held.getPosition() > 0) {
-      blobs.add(snapshot.addCopy(held.getArray(), 0, held.getPosition()));
-    }
+    segments.updateBlobs(buffer.getHeldRecords()).forEach(blob -> blobs.add(snapshot.addBlob(blob)));
     stamped.writeRecords(snapshot, blobs);
     stampedBytesAtSnapshot = stamped.getByteCount();
     snapshot.putSection(SECTION, HeldRecords.class, new HeldRecords(blobs));

@@ -7,6 +7,7 @@ import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -67,19 +68,25 @@ final class ReorderBuffer {
     byte[] array = takeRecords();
     int[] starts = sortRecords(array);
     var awaitedOrigins = new Frontier();
+    int heldCount = 0;
     for (int start : starts) {
       int origin = Records.getOrigin(array, start);
       long limit = getLimit(frontier, origin);
       if (Records.getOffset(array, start) >= limit) {
         awaitedOrigins.lowerOffset(origin, limit);
         blockedKeys.add(Records.computeKeyHash(array, start));
-        addRecord(array, start);
+        starts[heldCount++] = start;
       } else if (!blockedKeys.isEmpty()
           && blockedKeys.contains(Records.computeKeyHash(array, start))) {
-        addRecord(array, start);
+        starts[heldCount++] = start;
       } else {
         Records.copyRecord(array, start, output);
       }
+    }
+    // In their order of arrival, the held records match the blobs of the previous checkpoint.
+    Arrays.sort(starts, 0, heldCount);
+    for (int index = 0; index < heldCount; index++) {
+      addRecord(array, starts[index]);
     }
     return awaitedOrigins;
   }

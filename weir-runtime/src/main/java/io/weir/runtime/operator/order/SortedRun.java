@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Records in stamp order, in memory or on local disk. Runs compare by their next record. */
 final class SortedRun implements Comparable<SortedRun> {
-  /** The tier of a run that is as it arrived. */
-  static final int INPUT_TIER = 0;
-
-  /** The tier of a run that is not merged again. */
-  static final int FINAL_TIER = Integer.MAX_VALUE;
-
   /** Ascends with the arrival of the runs, and orders records with equal stamps. */
   final long sequence;
 
@@ -46,7 +40,7 @@ final class SortedRun implements Comparable<SortedRun> {
     nextStamp = Records.getStamp(records, 0);
   }
 
-  /** Returns the number of merges that led to this run, or {@link #FINAL_TIER}. */
+  /** See {@link MergeTiers}. */
   int getTier() {
     return tier;
   }
@@ -91,7 +85,7 @@ final class SortedRun implements Comparable<SortedRun> {
     lowerFrontier(offsets);
     updateBlob(storage).spillBytes();
     minOffsets = offsets;
-    tier = FINAL_TIER;
+    tier = MergeTiers.FINAL_TIER;
     records = null;
   }
 

@@ -4,6 +4,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.ResidentBlobs;
+import io.weir.runtime.operator.order.RecordSegments;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
@@ -14,7 +15,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,9 @@ final class WaitingRecords {
   private record Chunk(
       Blob blob, long minLogTime, Frontier minOffsets, RecordPosition latestRecord) {}
 
+  /** The bytes of {@code source} from the index {@code start} on. */
+  private record Suffix(Blob source, int start) {}
+
   private final OperatorContext context;
   private final boolean keepsOrder;
   private final long chunkBytes;
@@ -49,8 +57,15 @@ final class WaitingRecords {
 
   private final ArrayDeque<Chunk> unexamined = new ArrayDeque<>();
 
-  /** Consecutive copies of the start of the tail, which earlier checkpoints have written. */
-  private final ArrayDeque<Blob> tailPieces = new ArrayDeque<>();
+  private final RecordSegments tailSegments;
+
+  /** The chunks since the last snapshot that remain of another, and can share its stored bytes. */
+  private final Map<Blob, Suffix> suffixesByBlob = new HashMap<>();
+
+  /**
+   * These share no bytes, since the write of an earlier attempt can still change their location.
+   */
+  private final Set<Blob> restoredBlobs = new HashSet<>();
 
   private @Nullable Frontier chunkOffsets;
   private long sealedBytes;
@@ -68,6 +83,7 @@ final class WaitingRecords {
   WaitingRecords(OperatorContext context, boolean keepsOrder) {
     this.keepsOrder = keepsOrder;
     this.context = context;
+    this.tailSegments = new RecordSegments(context.storage());
     this.resident = new ResidentBlobs(context.memoryLimit());
     this.chunkBytes =
         Math.min(
@@ -168,37 +184,40 @@ final class WaitingRecords {
     LargeValueBudget.reserveBytes(blob.getLength());
     byte[] records = blob.readBytes();
     Chunk chunk = unexamined.removeFirst();
-    splitRecords(records, records.length, logTime);
+    int suffixStart = splitRecords(records, records.length, logTime);
     if (released.getPosition() == 0) {
       examined.add(chunk);
       return;
     }
+    Suffix previous = suffixesByBlob.getOrDefault(chunk.blob(), new Suffix(chunk.blob(), 0));
+    int suffixBytes = restoredBlobs.contains(chunk.blob()) ? 0 : records.length - suffixStart;
     dropChunk(chunk);
-    if (kept.getPosition() > 0) {
-      appendRecords(kept.toByteArray());
+    if (kept.getPosition() > suffixBytes) {
+      appendRecords(Arrays.copyOf(kept.getArray(), kept.getPosition() - suffixBytes));
+    }
+    if (suffixBytes > 0) {
+      byte[] suffix = Arrays.copyOfRange(records, suffixStart, records.length);
+      Blob remainder = context.storage().createBlob(suffix);
+      suffixesByBlob.put(remainder, new Suffix(previous.source(), previous.start() + suffixStart));
+      addChunk(remainder, suffix);
     }
   }
 
-  /** Keeps the tail's pieces that precede the first released record. */
   private void releaseFromTail(long logTime) {
-    int unchangedBytes = splitRecords(tail.getArray(), tail.getPosition(), logTime);
+    splitRecords(tail.getArray(), tail.getPosition(), logTime);
     ByteWriter previous = tail;
     tail = kept;
     kept = previous;
-    int pieceBytes = tailPieces.stream().mapToInt(Blob::getLength).sum();
-    while (pieceBytes > unchangedBytes) {
-      pieceBytes -= dropLastPiece();
-    }
   }
 
-  /** Copies each record to {@code released} or {@code kept}. Returns the first released start. */
+  /** Copies each record to {@code released} or {@code kept}. Returns the last released end. */
   private int splitRecords(byte[] records, int end, long logTime) {
-    int firstReleasedStart = end;
+    int lastReleasedEnd = 0;
     for (int start = 0; start < end; start += Records.getLength(records, start)) {
       int origin = Records.getOrigin(records, start);
       long recordTime = Records.getLogTime(records, start);
       if (recordTime < logTime && !isBlocked(origin)) {
-        firstReleasedStart = Math.min(firstReleasedStart, start);
+        lastReleasedEnd = start + Records.getLength(records, start);
         Records.copyRecord(records, start, released);
       } else {
         blockOrigin(origin);
@@ -206,7 +225,7 @@ final class WaitingRecords {
         Records.copyRecord(records, start, kept);
       }
     }
-    return firstReleasedStart;
+    return lastReleasedEnd;
   }
 
   /** Returns the lowest waiting offset of each origin, and the lowest stamp. */
@@ -227,10 +246,12 @@ final class WaitingRecords {
 
   /** Adds the records to {@code snapshot}, and their blob indexes to {@code blobIndexes}. */
   void writeRecords(SnapshotWriter snapshot, List<Integer> blobIndexes) {
+    suffixesByBlob.forEach(
+        (blob, suffix) -> blob.shareStoredRange(suffix.source(), suffix.start()));
+    suffixesByBlob.clear();
     resident.spillExcess();
     listChunks().forEach(chunk -> blobIndexes.add(snapshot.addBlob(chunk.blob())));
-    extendTailPieces();
-    tailPieces.forEach(piece -> blobIndexes.add(snapshot.addBlob(piece)));
+    tailSegments.updateBlobs(tail).forEach(blob -> blobIndexes.add(snapshot.addBlob(blob)));
   }
 
   /** Appends a restored chunk, without copying it unless it is merged. */
@@ -239,13 +260,14 @@ final class WaitingRecords {
       appendRecords(records);
     } else {
       blob.retainBlob();
+      restoredBlobs.add(blob);
       addChunk(blob, records);
     }
   }
 
   void releaseBlobs() {
     listChunks().forEach(chunk -> chunk.blob().releaseBlob());
-    dropTailPieces();
+    tailSegments.releaseBlobs();
   }
 
   private List<Chunk> listChunks() {
@@ -254,38 +276,11 @@ final class WaitingRecords {
     return chunks;
   }
 
-  /**
-   * Adds a piece for the new records, merged with the pieces below twice its size. So the piece
-   * count and the times that a record is written grow with the logarithm of the tail's size.
-   */
-  private void extendTailPieces() {
-    int end = tail.getPosition();
-    int start = tailPieces.stream().mapToInt(Blob::getLength).sum();
-    if (start < end) {
-      while (!tailPieces.isEmpty() && tailPieces.getLast().getLength() < 2 * (end - start)) {
-        start -= dropLastPiece();
-      }
-      tailPieces.add(context.storage().createBlob(Arrays.copyOfRange(tail.getArray(), start, end)));
-    }
-  }
-
-  /** Returns the piece's length. A rollback can turn it into a chunk with a spill file. */
-  private int dropLastPiece() {
-    Blob piece = tailPieces.removeLast();
-    piece.releaseBlob();
-    return piece.getLength();
-  }
-
-  private void dropTailPieces() {
-    tailPieces.forEach(Blob::releaseBlob);
-    tailPieces.clear();
-  }
-
   private void sealTail() {
     if (tail.getPosition() > 0) {
       byte[] records = tail.toByteArray();
       tail = clearWriter(tail);
-      dropTailPieces();
+      tailSegments.releaseBlobs();
       appendRecords(records);
     }
   }
@@ -330,6 +325,8 @@ final class WaitingRecords {
   private void dropChunk(Chunk chunk) {
     sealedBytes -= chunk.blob().getLength();
     resident.removeBlob(chunk.blob());
+    suffixesByBlob.remove(chunk.blob());
+    restoredBlobs.remove(chunk.blob());
     chunkOffsets = null;
     chunk.blob().releaseBlob();
   }

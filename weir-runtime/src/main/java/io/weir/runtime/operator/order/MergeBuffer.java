@@ -38,7 +38,8 @@ final class MergeBuffer {
   MergeBuffer(JobStorage storage, LongSupplier memoryBytes) {
     this.storage = storage;
     this.memoryBytes = memoryBytes;
-    chunkBytes = Math.clamp(memoryBytes.getAsLong() / MIN_CHUNKS_PER_BUDGET, 1, MergeTiers.MAX_CHUNK_BYTES);
+    chunkBytes =
+        Math.clamp(memoryBytes.getAsLong() / MIN_CHUNKS_PER_BUDGET, 1, MergeTiers.MAX_CHUNK_BYTES);
     tiers = new MergeTiers(chunkBytes);
   }
 

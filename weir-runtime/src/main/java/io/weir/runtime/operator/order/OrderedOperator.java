@@ -275,7 +275,9 @@ public final class OrderedOperator implements Operator {
       blobs.add(snapshot.addCopy(released.getArray(), released.getPosition(), released.getEnd()));
     }
     spilled.listBlobs().forEach(blob -> blobs.add(snapshot.addBlob(blob)));
-    segments.updateBlobs(buffer.getHeldRecords()).forEach(blob -> blobs.add(snapshot.addBlob(blob)));
+    segments
+        .updateBlobs(buffer.getHeldRecords())
+        .forEach(blob -> blobs.add(snapshot.addBlob(blob)));
     stamped.writeRecords(snapshot, blobs);
     stampedBytesAtSnapshot = stamped.getByteCount();
     snapshot.putSection(SECTION, HeldRecords.class, new HeldRecords(blobs));
@@ -300,6 +302,7 @@ public final class OrderedOperator implements Operator {
   @Override
   public void close() {
     spilled.listBlobs().forEach(Blob::releaseBlob);
+    segments.releaseBlobs();
     stamped.releaseBlobs();
     delegate.close();
   }

@@ -9,23 +9,24 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Divides the records of a {@link ReorderBuffer} into blobs for a checkpoint, and reuses those of
- * the previous checkpoint where their bytes are unchanged. The blobs stay in memory, and so need no
- * release.
+ * Divides the records of a buffer in memory into blobs for a checkpoint, and reuses those of the
+ * previous checkpoint as far as the buffer still has their records, in the same order.
  */
-final class RecordSegments {
+public final class RecordSegments {
   private record Segment(Blob blob, int tier) {}
 
   private final JobStorage storage;
   private final MergeTiers tiers = new MergeTiers(MergeTiers.MAX_CHUNK_BYTES);
   private List<Segment> segments = List.of();
 
-  RecordSegments(JobStorage storage) {
+  public RecordSegments(JobStorage storage) {
     this.storage = storage;
   }
 
-  /** Returns blobs whose concatenation equals {@code held}. The next snapshot must have them all. */
-  List<Blob> updateBlobs(ByteWriter held) {
+  /**
+   * Returns blobs whose concatenation equals {@code held}. The next snapshot must have them all.
+   */
+  public List<Blob> updateBlobs(ByteWriter held) {
     var updated = new ArrayList<Segment>();
     int position = 0;
     for (Segment segment : segments) {
@@ -37,10 +38,18 @@ final class RecordSegments {
       updated.add(new Segment(storage.createBlob(added), tier));
     }
     segments =
-        tiers.findGroups(updated, Segment::tier, segment -> segment.blob().getLength(), false).stream()
+        tiers
+            .findGroups(updated, Segment::tier, segment -> segment.blob().getLength(), false)
+            .stream()
             .map(this::mergeGroup)
             .toList();
     return segments.stream().map(Segment::blob).toList();
+  }
+
+  /** A rollback can turn a blob into a chunk with a spill file. */
+  public void releaseBlobs() {
+    segments.forEach(segment -> segment.blob().releaseBlob());
+    segments = List.of();
   }
 
   /**
@@ -67,6 +76,7 @@ final class RecordSegments {
       }
     }
     addRange(segment.blob(), rangeStart, records.length, segment.tier(), output);
+    segment.blob().releaseBlob();
     return end;
   }
 
@@ -92,6 +102,7 @@ final class RecordSegments {
     var records = new ByteWriter();
     for (Segment segment : group) {
       records.writeBytes(segment.blob().readBytes(), 0, segment.blob().getLength());
+      segment.blob().releaseBlob();
     }
     return new Segment(
         storage.createBlob(records.toByteArray()),

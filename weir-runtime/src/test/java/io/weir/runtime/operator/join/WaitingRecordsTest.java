@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.join;
 
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +16,14 @@ import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.checkpoint.JobStorage;
 import java.lang.reflect.InvocationHandler;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WaitingRecordsTest {
   private static final int CHUNK_BYTES = 4096;
 
+  private final Set<Blob> storedBlobs = createBlobSet();
   private int referenceCount;
   private int remainingReadCount = Integer.MAX_VALUE;
   private final OperatorContext context = createContext(CHUNK_BYTES);
@@ -64,6 +70,37 @@ final class WaitingRecordsTest {
     releaseRecords(waiting, Times.END);
     assertThat(releasedOffsets).allSatisfy(offsets -> assertThat(offsets).isSorted());
     assertThat(releasedOffsets.stream().mapToInt(List::size).sum()).isEqualTo(3000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void writesEachRecordAtMostThreeTimesWhileTheVersionsAdvance(long seed) {
+    var random = new Random(seed);
+    var waiting = new WaitingRecords(createContext(64 << 20), false);
+    int lagMillis = 2000 + random.nextInt(20_000);
+    long inputBytes = 0;
+    long writtenBytes = 0;
+    for (int checkpointId = 1, time = 0; checkpointId <= 500; checkpointId++) {
+      inputBytes -= waiting.getByteCount();
+      for (int end = time + random.nextInt(200); time < end; time++) {
+        int origin = random.nextInt(2);
+        appendRecord(waiting, origin, time, time + 10 * origin);
+      }
+      inputBytes += waiting.getByteCount();
+      releaseRecords(waiting, time - lagMillis);
+      var snapshot = new SnapshotWriter(checkpointId, context.storage());
+      waiting.writeRecords(snapshot, new ArrayList<>());
+      List<Blob> blobs = snapshot.finishSnapshot(0, 0, null).blobs();
+      assertThat(blobs.stream().mapToLong(Blob::getLength).sum()).isEqualTo(waiting.getByteCount());
+      for (Blob blob : blobs) {
+        writtenBytes += storedBlobs.add(blob) ? blob.getLength() : 0;
+      }
+      // The store keeps only what the latest checkpoint refers to.
+      storedBlobs.retainAll(
+          blobs.stream().collect(toCollection(WaitingRecordsTest::createBlobSet)));
+    }
+
+    assertThat(writtenBytes).isLessThanOrEqualTo(3 * inputBytes);
   }
 
   @Test
@@ -138,6 +175,10 @@ final class WaitingRecordsTest {
     }
   }
 
+  private static Set<Blob> createBlobSet() {
+    return Collections.newSetFromMap(new IdentityHashMap<>());
+  }
+
   private Blob createBlob(byte[] bytes) {
     referenceCount++;
     return TestTasks.createStub(
@@ -152,6 +193,15 @@ final class WaitingRecordsTest {
                     throw new IllegalStateException("injected");
                   }
                   return bytes;
+                },
+            "shareStoredRange",
+            (InvocationHandler)
+                (blob, _, arguments) -> {
+                  var source = (Blob) arguments[0];
+                  int start = (int) arguments[1];
+                  assertThat(ByteBuffer.wrap(source.readBytes(), start, bytes.length))
+                      .isEqualTo(ByteBuffer.wrap(bytes));
+                  return storedBlobs.contains(source) && storedBlobs.add((Blob) blob);
                 },
             "releaseBlob",
             (InvocationHandler) (_, _, _) -> referenceCount--));

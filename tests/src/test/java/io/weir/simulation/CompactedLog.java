@@ -37,6 +37,9 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
 
   boolean decodesKeys = true;
 
+  /** True if a second read confirms all records, as in a first load of an unchanging log. */
+  boolean confirmsRecords;
+
   /** The most records of one fetch. */
   int fetchSize = Integer.MAX_VALUE;
 
@@ -216,6 +219,9 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
         if (!partitions.get(partition).containsKey(offset)) {
           missing.add(offset);
         }
+      }
+      if (confirmsRecords) {
+        firstOffset = 0;
       }
       if (!missing.isEmpty()) {
         output.reportGaps(

@@ -217,6 +217,7 @@ final class MissingVersionsTest {
   void publishesNoRowWithALostVersionOfAnotherCompactionKey() {
     createScenario(1);
     versions.decodesKeys = false;
+    versions.confirmsRecords = true;
     appendAllKeys();
     replaceVersion(3 + KEY_COUNT, 100);
     scenario.submitJob(parameters);

@@ -1,14 +1,17 @@
 package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.coordinator.leader.Leader;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Operates a job whose input is ten times its capacity. */
@@ -71,6 +74,23 @@ final class OverloadedJobTest {
     checkOperation(scenario, leader -> leader.updateJob("job", spec -> spec.withParallelism(3)));
 
     scenario.checkOutput();
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "overloaded-job-not-rescalable",
+      message = "no checkpoint with empty channels")
+  void rescalesAJobInWhichOneRecordCausesMinutesOfWork() {
+    var scenario = new SlowFunctionScenario(0, directory, 4000);
+    scenario.callMillis = CALL_MILLIS;
+    scenario.submitJob();
+    scenario.appendReadings(1);
+    scenario.job.advanceClock(5000);
+
+    assertThatCode(
+            scenario.callLeader(leader -> leader.updateJob("job", spec -> spec.withParallelism(3)))
+                ::join)
+        .doesNotThrowAnyException();
   }
 
   private static void startOverload(SlowFunctionScenario scenario) {

@@ -7,7 +7,7 @@
 | input | bound |
 | --- | --- |
 | credit that was granted before the task became slow | A lower grant revokes what is unused. |
-| a sender's batch | A quarter of the window, and 128 bytes before the first grant. |
+| a sender's batch | A quarter of the window, and 128 bytes before the first grant. It [grows with the sender's queue](bugs/small-batches-exhaust-heap.md). |
 | a `kafka` edge | The window pays for references, and sets the batch size and the pending appends. Their product follows the limit. |
 | the reserve of a loading task | 3 s at the rate in its snapshot, from format version 5. |
 

@@ -19,6 +19,9 @@ public final class OutputChannel {
   /** A large frame is first split for this window, since a smaller one usually grows meanwhile. */
   private static final int MIN_SPLIT_WINDOW_BYTES = 16 * 1024;
 
+  /** A batch may have this fraction of the queued bytes, however small the window is. */
+  private static final int QUEUED_BYTES_PER_BATCH_BYTE = 64;
+
   /** What {@link #flushProgress} queues without credit. */
   public enum FlushMode {
     /** Nothing, and what it sends may wait for a tick. */
@@ -60,8 +63,18 @@ public final class OutputChannel {
     return batch;
   }
 
+  /**
+   * Batches grow with the queue, since no grant arrives during a call, and even a spilled frame
+   * occupies the heap.
+   */
   public boolean isBatchFull() {
-    return batch.getPosition() >= batchLimit;
+    if (batch.getPosition() < batchLimit) {
+      return false;
+    }
+    long queuedBytes =
+        unsent.getByteCount() + (appender == null ? 0 : appender.pending.getByteCount());
+    return batch.getPosition()
+        >= Math.min(queuedBytes / QUEUED_BYTES_PER_BATCH_BYTE, maxBatchBytes);
   }
 
   /** Sets the encoded frontier of the records that are not yet in a batch, for the next frame. */

@@ -28,6 +28,42 @@ final class BlockedChannelTest {
   @ValueSource(ints = {0, 32_000})
   void spillsALargeRecordBeyondTheCreditWindow(int windowBytes, @TempDir Path directory)
       throws IOException {
+    OutputChannel channel = createChannel(windowBytes, 1000, directory);
+    var record = new byte[RECORD_BYTES];
+    new Random(1).nextBytes(record);
+    channel.getBatch().writeBytes(record);
+    channel.flushBatch(0);
+
+    assertThat(channel.isBlocked()).isTrue();
+    assertThat(measureFileBytes(directory)).isGreaterThan(RECORD_BYTES - 100_000);
+    channel.releaseFrames();
+    assertThat(measureFileBytes(directory)).isZero();
+  }
+
+  /** No grant arrives during a call, and each queued frame stays on the heap as several objects. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, CreditWindow.MIN_BYTES, 2000, 32_000})
+  void queuesTheOutputOfOneCallInFewFrames(int windowBytes, @TempDir Path directory)
+      throws IOException {
+    int maxBatchBytes = 16 * 1024;
+    int outputBytes = 8 << 20;
+    OutputChannel channel = createChannel(windowBytes, maxBatchBytes, directory);
+    int frameCount = 0;
+
+    for (int byteCount = 0; byteCount < outputBytes; byteCount += Long.BYTES) {
+      channel.getBatch().writeLong(byteCount);
+      if (channel.isBatchFull()) {
+        channel.flushBatch(0);
+        frameCount++;
+      }
+    }
+
+    assertThat(frameCount).isLessThan(2 * outputBytes / maxBatchBytes);
+    channel.releaseFrames();
+  }
+
+  private static OutputChannel createChannel(int windowBytes, int maxBatchBytes, Path directory)
+      throws IOException {
     var sentFrames = new ArrayDeque<byte[]>();
     var link =
         new Link() {
@@ -64,21 +100,13 @@ final class BlockedChannelTest {
             storage,
             new TaskSignals(),
             () -> {});
-    var channel = new OutputChannel(context, 1000);
+    var channel = new OutputChannel(context, maxBatchBytes);
     var account = new CreditAccount(context);
     if (windowBytes > 0) {
       account.returnCredit(0, windowBytes);
       channel.acceptGrant(sentFrames.remove());
     }
-    var record = new byte[RECORD_BYTES];
-    new Random(1).nextBytes(record);
-    channel.getBatch().writeBytes(record);
-    channel.flushBatch(0);
-
-    assertThat(channel.isBlocked()).isTrue();
-    assertThat(measureFileBytes(directory)).isGreaterThan(RECORD_BYTES - 100_000);
-    channel.releaseFrames();
-    assertThat(measureFileBytes(directory)).isZero();
+    return channel;
   }
 
   private static long measureFileBytes(Path directory) throws IOException {

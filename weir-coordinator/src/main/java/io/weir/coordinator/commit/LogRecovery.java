@@ -52,7 +52,7 @@ public final class LogRecovery {
 
   private final Deployment deployment;
 
-  /** Has the settings that are tried before those of {@code deployment}. */
+  /** Has the settings that are tried if those of {@code deployment} fail. */
   private final @Nullable JobSpec updatedSpec;
 
   public LogRecovery(LeadershipPeriod period, JobStore store, Deployment deployment) {
@@ -71,9 +71,9 @@ public final class LogRecovery {
   }
 
   /**
-   * Returns a recovery that first opens the log with the parameters of {@code update}, since the
-   * attempt's own password or address may be obsolete. A binding names the log's id, so no other
-   * log can take its place.
+   * Returns a recovery that also tries the parameters of {@code update}, since the attempt's own
+   * password or address may be obsolete. A binding names the log's id, so no other log can take its
+   * place.
    */
   public LogRecovery withSettingsOf(@Nullable JobSpec update) {
     JobSpec own = deployment.job();
@@ -250,15 +250,15 @@ public final class LogRecovery {
 
   /** If both settings fail, it reports a loss in preference to an error, which allows a repair. */
   private <T> T applyAction(LogAction<T> action) throws IOException {
-    if (updatedSpec == null) {
-      return applyAction(action, deployment.job());
-    }
     try {
-      return applyAction(action, updatedSpec);
-    } catch (IOException | RuntimeException updatedFailure) {
+      return applyAction(action, deployment.job());
+    } catch (IOException | RuntimeException ownFailure) {
+      if (updatedSpec == null) {
+        throw ownFailure;
+      }
       try {
-        return applyAction(action, deployment.job());
-      } catch (IOException | RuntimeException ownFailure) {
+        return applyAction(action, updatedSpec);
+      } catch (IOException | RuntimeException updatedFailure) {
         if (isLoss(ownFailure)) {
           throw ownFailure;
         }

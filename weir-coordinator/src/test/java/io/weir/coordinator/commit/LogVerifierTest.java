@@ -32,31 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LogVerifierTest {
   private static final long PROPOSED_ID = CheckpointIds.getFirstId(1) + 10;
 
-  private static final class DirectScheduler implements Scheduler {
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-
-    @Override
-    public long getEpochMillis() {
-      return 0;
-    }
-
-    @Override
-    public void executeAction(Runnable action) {
-      action.run();
-    }
-
-    @Override
-    public void executeBlocking(Runnable action) {
-      action.run();
-    }
-
-    @Override
-    public void scheduleAction(long delayNanos, Runnable action) {}
-  }
-
   private final MemoryStore store = new MemoryStore(() -> {});
   private final Scheduler scheduler = new DirectScheduler();
   private JobStorage storage;

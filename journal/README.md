@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Speed and scale
 
+- [What the fixes after 0.4.0 cost the grid job](cost-of-fixes.md)
 - [Baseline](baseline.md)
 - [Measurements of the first releases](early-measurements.md)
 - [Alert delay](alert-delay.md)

@@ -17,3 +17,4 @@ A source that holds no records still waits, since that loses nothing.
 
 Stopped clocks that outnumber the running ones, or at least four in a row that equal their number, still refute their jumps. `rejectsNoCorrectRecordBesideAMajorityOfStoppedClocks` shows it.
 Release 0.4.0 confirmed the jumps after 16 refutations, which is what [scattered misdated records](isolated-misdated-records-confirm-jump.md) exploited. Waiting instead only moves the rejects to the 1,000th entry.
+- **Also open.** Independent testing of 60ab15aa showed it with one stopped clock of two, in 2 of 8 partitions: if a run ends with two stopped records, the others lead by one, and all jumps are rejected. Release 0.4.0 rejects none of them.

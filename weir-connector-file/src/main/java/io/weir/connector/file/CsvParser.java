@@ -141,18 +141,13 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   /**
-   * Returns true if {@code row} fills several columns, and has either a valid value that is no
-   * string, or the header's cells with all required ones filled. It may be a record with a bad
-   * cell.
+   * Returns true if {@code row} fills several columns, one of them with a valid value that is no
+   * string. It may be a record with a bad cell.
    */
   boolean mayBeMalformedRecord(CsvRows.Row row) {
     List<Field> filled =
         fields.stream().filter(field -> !row.getCell(field.cellIndex).isBlank()).toList();
-    boolean isComplete =
-        row.cells().length >= header.countCells()
-            && fields.stream().allMatch(field -> field.column.nullable() || filled.contains(field));
-    return filled.size() > 1
-        && (isComplete || filled.stream().anyMatch(field -> hasTypedValue(row, field)));
+    return filled.size() > 1 && filled.stream().anyMatch(field -> hasTypedValue(row, field));
   }
 
   private boolean hasTypedValue(CsvRows.Row row, Field field) {

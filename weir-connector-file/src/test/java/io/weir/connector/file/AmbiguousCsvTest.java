@@ -449,8 +449,7 @@ class AmbiguousCsvTest {
         "Oslo,1,,,",
         "Oslo;1.234;",
         "Oslo,\"2,5\",'-x",
-        "Year,2027,",
-        "Oslo,n/a,"
+        "Year,2027,"
       })
   void refusesARecordAboveTheHeaderUnlessItIsADeclaredTitle(String row) throws IOException {
     String title = "\ufeff\"Sales\nreport\"\r\n" + row + "\r\n\r\nshop,amount,note\r\n";
@@ -505,7 +504,7 @@ class AmbiguousCsvTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Sales 2027\n", "Sales,,\nRegion,north\nShop,Oslo\n,,\n"})
+  @ValueSource(strings = {"Sales 2027\n", "Sales,,\nRegion,north,\nShop,Oslo\n,,\n"})
   void skipsATitleThatResemblesARecord(String title) throws IOException {
     RecordingOutput<Order> output = readText(title + "shop,amount,note\nTurku,3,\n", Order.class);
 

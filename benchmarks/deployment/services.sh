@@ -4,7 +4,7 @@ master=${option[volumes]%%,*}:5333
 filer=${option[volumes]%%,*}:5888
 volume_server_count=$(($(count_hosts volumes) > 1 ? $(count_hosts volumes) - 1 : 1))
 gateway=http://$host:5433
-history_store=history/cluster
+history_store=history/slots-${option[history-slots]}-depth-${option[history-depth]}
 
 send_request() { curl -fs --noproxy '*' --retry 90 --retry-delay 1 --retry-all-errors "$@"; }
 

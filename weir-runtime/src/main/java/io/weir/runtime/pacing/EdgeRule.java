@@ -61,8 +61,11 @@ public final class EdgeRule {
   private long unflushedCloseTime;
   private long flushNanos;
 
-  /** The time of the last marker, or of the last flush for a close. */
-  private long closeFlushNanos;
+  /** The first close that no marker or flush has carried, with or without credit. */
+  private long unsentCloseTime;
+
+  /** When a marker or a flush last carried a new close. It limits the flushes of a replay. */
+  private long closeSendNanos;
 
   private long markerTimeoutNanos;
 
@@ -87,6 +90,8 @@ public final class EdgeRule {
         };
     nextCloseTime = demand.findCloseAfter(time);
     unflushedCloseTime = nextCloseTime;
+    unsentCloseTime = nextCloseTime;
+    closeSendNanos = nowNanos;
     recordMarker(minIntervalNanos, nowNanos);
   }
 
@@ -102,19 +107,15 @@ public final class EdgeRule {
   /** A marker overtakes progress without credit, so one flush follows the last marker. */
   public void recordMarker(long minIntervalNanos, long nowNanos) {
     markerTimeoutNanos = Math.min(MAX_MARKER_TIMEOUT_NANOS, INTERVALS_PER_FLUSH * minIntervalNanos);
-    closeFlushNanos = nowNanos;
     markerRecordCount = recordCount;
     markerTime = time;
     markerNanos = nowNanos;
-    flushNanos = nowNanos;
+    recordSend(nowNanos);
   }
 
   /** {@code complete} is false if a channel lacked the credit. */
   public void recordFlush(boolean complete, long nowNanos) {
-    flushNanos = nowNanos;
-    if (time >= unflushedCloseTime) {
-      closeFlushNanos = nowNanos;
-    }
+    recordSend(nowNanos);
     if (complete) {
       flushedRecordCount = recordCount;
       flushedTime = time;
@@ -175,9 +176,18 @@ public final class EdgeRule {
       delayNanos = Math.max(delayNanos, markerNanos + markerTimeoutNanos - nowNanos);
     }
     if (time >= unflushedCloseTime) {
-      delayNanos = Math.min(delayNanos, closeFlushNanos + markerTimeoutNanos - nowNanos);
+      long previousNanos = time >= unsentCloseTime ? closeSendNanos : flushNanos;
+      delayNanos = Math.min(delayNanos, previousNanos + markerTimeoutNanos - nowNanos);
     }
     return Math.max(0, delayNanos);
+  }
+
+  private void recordSend(long nowNanos) {
+    flushNanos = nowNanos;
+    if (time >= unsentCloseTime) {
+      unsentCloseTime = nextCloseTime;
+      closeSendNanos = nowNanos;
+    }
   }
 
   private boolean onlyReportsTime() {

@@ -55,6 +55,31 @@ final class EdgeRuleTest {
     assertThat(rule.getFlushDelayNanos(nowNanos)).isZero();
   }
 
+  /** The earlier markers have carried a close, which no flush has confirmed. */
+  @ParameterizedTest
+  @CsvSource({"25, 10", "225, 300", "600, 50", "600, 1100", "700, 300"})
+  void flushesACloseAtOnceAfterAMarker(long intervalMillis, long markerAgeMillis) {
+    EdgeRule rule = createRule(false, 2800, intervalMillis);
+    for (long time = 60_000; time <= 125_000 - markerAgeMillis; time += 10) {
+      rule.recordProgress(time, time);
+      rule.recordMarker(MILLISECONDS.toNanos(intervalMillis), MILLISECONDS.toNanos(time));
+    }
+    rule.recordProgress(125_000, 125_000);
+    assertThat(rule.getFlushDelayNanos(MILLISECONDS.toNanos(125_000))).isZero();
+  }
+
+  @Test
+  void leavesTheClosesOfAReplayToItsMarkers() {
+    EdgeRule rule = createRule(false, 2800, 700);
+    for (long millis = 1; millis < 10_000; millis++) {
+      rule.recordProgress(millis, 60_000 * millis);
+      if (millis % 700 == 0) {
+        rule.recordMarker(MILLISECONDS.toNanos(700), MILLISECONDS.toNanos(millis));
+      }
+      assertThat(rule.getFlushDelayNanos(MILLISECONDS.toNanos(millis))).isPositive();
+    }
+  }
+
   @Test
   void defersTheFlushesIntoFinalWindowsUntilACloseIsDue() {
     var demand =

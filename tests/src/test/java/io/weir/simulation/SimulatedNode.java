@@ -42,6 +42,9 @@ final class SimulatedNode implements Scheduler, Network {
   /** Observes each message that this node receives. */
   Consumer<byte[]> messageListener = _ -> {};
 
+  /** If it is set, it replaces the random delays of actions and links. */
+  DelayModel delayModel;
+
   long pausedUntilNanos;
 
   /** True while the node's pauses are shorter than the interval of its peers' probes. */
@@ -130,16 +133,20 @@ final class SimulatedNode implements Scheduler, Network {
 
   @Override
   public void executeAction(Runnable action) {
-    scheduleAction(drawDelayNanos(300_000, 200, 40_000_000), action);
+    scheduleAction(drawActionDelayNanos(), action);
   }
 
   @Override
   public void continueAction(Runnable action) {
-    scheduleAction(queue.getBusyNanos() + drawDelayNanos(300_000, 200, 40_000_000), action);
+    scheduleAction(queue.getBusyNanos() + drawActionDelayNanos(), action);
   }
 
   @Override
   public void executeBlocking(Runnable action) {
+    if (delayModel != null) {
+      delayModel.executeBlocking(this, action);
+      return;
+    }
     int delayMillis =
         selectDelay(loadDelayMillis, frame -> frame.getMethodName().equals("startLoading"))
             + selectDelay(sinkDelayMillis, frame -> frame.getClassName().endsWith("ShardPublisher"))
@@ -199,6 +206,12 @@ final class SimulatedNode implements Scheduler, Network {
     listeners.add(listener);
   }
 
+  private long drawActionDelayNanos() {
+    return delayModel == null
+        ? drawDelayNanos(300_000, 200, 40_000_000)
+        : delayModel.drawActionDelayNanos(address);
+  }
+
   /** One delay in {@code outlierOdds}, and every delay of a slow node, has the higher limit. */
   private int drawDelayNanos(int limitNanos, int outlierOdds, int outlierLimitNanos) {
     boolean outlier = slowUntilNanos > queue.getNanos() || queue.random.nextInt(outlierOdds) == 0;
@@ -219,6 +232,7 @@ final class SimulatedNode implements Scheduler, Network {
     private final ArrayDeque<SentMessage> messages = new ArrayDeque<>();
     private final List<SentMessage> buffered = new ArrayList<>();
     private long silenceMillis;
+    private long lastArrivalNanos;
     private boolean failed;
 
     SimulatedLink(NodeAddress peer) {
@@ -252,6 +266,10 @@ final class SimulatedNode implements Scheduler, Network {
 
     @Override
     public void flushMessages() {
+      if (delayModel != null) {
+        transmitMessages();
+        return;
+      }
       if (!failed && messages.isEmpty() && !buffered.isEmpty()) {
         executeAction(this::deliverMessages);
       }
@@ -290,6 +308,25 @@ final class SimulatedNode implements Scheduler, Network {
       if (checkPeer() && silenceMillis >= 1000) {
         listeners.forEach(listener -> listener.handlePeerSilence(this, silenceMillis));
       }
+    }
+
+    /** Delivers the buffered messages together, after the delay of {@link #delayModel}. */
+    private void transmitMessages() {
+      if (buffered.isEmpty()) {
+        return;
+      }
+      List<byte[]> batch = buffered.stream().map(SentMessage::bytes).toList();
+      buffered.clear();
+      lastArrivalNanos =
+          Math.max(lastArrivalNanos, delayModel.transmitBatch(address, target.address, batch));
+      target.scheduleAction(
+          lastArrivalNanos - queue.getNanos(),
+          () -> {
+            for (byte[] bytes : batch) {
+              target.messageListener.accept(bytes);
+              target.receivers.get(bytes[0]).receiveMessage(address, bytes);
+            }
+          });
     }
 
     private long getBlockedUntil() {

@@ -34,6 +34,14 @@ abstract class CheckedJob implements Job {
     return sources.stream().allMatch(source -> source.isFullyRead(majorityLossMillis));
   }
 
+  /**
+   * Returns a number that changes with each step toward the complete output, and never for work
+   * that a rollback repeats.
+   */
+  int countProgressSteps() {
+    return -outputs.stream().mapToInt(ExpectedOutput::getMissingCount).sum();
+  }
+
   boolean isFullyPublished() {
     return outputs.stream().allMatch(ExpectedOutput::isComplete);
   }

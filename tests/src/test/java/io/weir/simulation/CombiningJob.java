@@ -10,9 +10,11 @@ import io.weir.api.Windows;
 import io.weir.store.MemoryStore;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -24,7 +26,6 @@ import java.util.stream.IntStream;
  * accumulator affects its result.
  */
 final class CombiningJob extends CheckedJob {
-  /** The smallest credit windows carry this much within the timeout of {@link StallMonitor}. */
   private static final int MAX_INPUT_BYTES = 2_000_000;
 
   record Reading(int meter, long timestamp, int energy) {}
@@ -109,6 +110,7 @@ final class CombiningJob extends CheckedJob {
   private final int largeLabelInterval;
   private final int intervalMillis;
   private final boolean hasKeyedProducer;
+  private final Set<Reading> aggregatedReadings = new HashSet<>();
 
   CombiningJob(EventQueue queue, CommitHistory commits, MemoryStore.FaultInjector faults) {
     Random random = queue.random;
@@ -164,8 +166,21 @@ final class CombiningJob extends CheckedJob {
             : input;
     DataStream<Reading> copies =
         forwarded.flatMap(
-            Reading.class, (reading, output) -> copyReading(reading).forEach(output::emit));
+            Reading.class,
+            (reading, output) -> {
+              aggregatedReadings.add(reading);
+              copyReading(reading).forEach(output::emit);
+            });
     branches.forEach(branch -> branch.addOperators(copies));
+  }
+
+  /**
+   * A task whose memory holds one accumulator takes one for each checkpoint, so the input of a
+   * single window can outlast the timeout of {@link StallMonitor}.
+   */
+  @Override
+  int countProgressSteps() {
+    return super.countProgressSteps() + aggregatedReadings.size();
   }
 
   @Override

@@ -10,7 +10,7 @@ final class StallMonitor {
 
   private final EventQueue queue;
   private final SimulatedCluster cluster;
-  private int missingCount;
+  private int stepCount;
   private int unexplainedSampleCount;
 
   StallMonitor(EventQueue queue, SimulatedCluster cluster) {
@@ -30,10 +30,10 @@ final class StallMonitor {
   }
 
   private void checkView(JobView view) {
-    int previousCount = missingCount;
-    missingCount = cluster.job.outputs.stream().mapToInt(ExpectedOutput::getMissingCount).sum();
+    int previousCount = stepCount;
+    stepCount = cluster.job.countProgressSteps();
     boolean explained =
-        missingCount != previousCount
+        stepCount != previousCount
             || view.stallCause() != null
             || view.record().state() != RegionRecord.State.RUNNING;
     unexplainedSampleCount = explained ? 0 : unexplainedSampleCount + 1;

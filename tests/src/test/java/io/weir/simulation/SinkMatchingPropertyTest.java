@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -159,7 +160,32 @@ final class SinkMatchingPropertyTest {
     runFor(10_000);
     inputEnded = true;
 
-    assertThat(queue.runUntil(60_000, () -> countPublishedItems() == items.size())).isTrue();
+    if (!queue.runUntil(20_000, () -> countPublishedItems() == items.size())) {
+      takeOverSplitShards();
+    }
+    assertThat(queue.runUntil(40_000, () -> countPublishedItems() == items.size())).isTrue();
+  }
+
+  /**
+   * Requires that the earlier job has published during the claims of the later one, so that each
+   * holds some shards, and runs the repair that the earlier one advises.
+   */
+  private void takeOverSplitShards() {
+    List<SimulatedCluster> sorted =
+        clusters.stream()
+            .sorted(
+                Comparator.comparing(each -> each.getLastRecord().deployment().job().sequence()))
+            .toList();
+    SimulatedCluster earlier = sorted.getFirst();
+    assertThat(sorted.getLast().getLastRecord().errors())
+        .isNotEmpty()
+        .allMatch(
+            failure -> failure.error().message().contains("output that the checkpoint lacks"));
+    assertThat(earlier.getLastRecord().errors())
+        .isNotEmpty()
+        .allMatch(failure -> failure.error().message().contains("take-over-sink"));
+    var repair = new Repair(0, Repair.Action.TAKE_OVER_SINK, "sink", null, null, null);
+    completeCall(earlier, leader -> leader.repairJob("job", repair));
   }
 
   private void runStep(int clusterIndex) throws IOException {

@@ -12,6 +12,7 @@ import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,7 @@ final class SpeculativeFiring {
   private final List<Segment> segments = new ArrayList<>();
   private boolean growing;
   private long resumeNanos;
+  private long busyNanos;
   private long partCount;
   private long changeCount;
 
@@ -61,18 +63,23 @@ final class SpeculativeFiring {
     this.window = window;
     context = setup.context();
     resumeNanos = context.scheduler().getNanoTime();
-    rule = new SpeculationRule(resumeNanos, remainingMillis);
+    rule = new SpeculationRule(resumeNanos, remainingMillis, context.getTaskIndex());
     this.functionContext = functionContext;
     this.edges = edges;
     table = panes.getTables().getFirst().unpacked;
     builder = new SegmentBuilder(setup, window, panes, functionContext, edges);
     // After a restore, the watermark can be behind a window that has fired in part.
     growing = !table.isPolled(window.start());
+    scheduleStep(0);
   }
 
   /** Takes one step before the close, and returns false if none was due. */
   boolean computeNext() {
-    if (!growing || context.scheduler().getNanoTime() - resumeNanos < 0) {
+    if (!growing) {
+      return false;
+    }
+    long stepStartNanos = context.scheduler().getNanoTime();
+    if (stepStartNanos - resumeNanos < 0) {
       return false;
     }
     if (builder.getSegment() == null) {
@@ -80,20 +87,21 @@ final class SpeculativeFiring {
       builder.startSegment(segments.getLast());
     }
     runBuilder();
-    if (!growing) {
-      LOGGER.debug(
-          "vertex={} speculated segmentCount={} partCount={}",
-          context.vertex().id(),
-          segments.size(),
-          partCount);
-    } else if (builder.getSegment() == null) {
-      scheduleNextSegment();
+    busyNanos += context.scheduler().getNanoTime() - stepStartNanos;
+    if (growing) {
+      scheduleStep(getLastOrder(segments.size() - 1) / 0x1p63);
+    } else {
+      logEnd("speculated");
     }
     return true;
   }
 
   /** Takes one step after the close, and returns false if no segment was left. */
   boolean releaseNext() {
+    if (growing) {
+      growing = false;
+      logEnd("interrupted");
+    }
     if (segments.isEmpty()) {
       return false;
     }
@@ -136,8 +144,22 @@ final class SpeculativeFiring {
     growing = false;
   }
 
-  private void scheduleNextSegment() {
-    resumeNanos = rule.computeResumeNanos(getLastOrder(segments.size() - 1) / 0x1p63);
+  /** The {@code outcome} is interrupted if the window has closed before the last step. */
+  private void logEnd(String outcome) {
+    LOGGER.debug(
+        "vertex={} {} task={} leadMillis={} elapsedMicros={} busyMicros={} segmentCount={} partCount={}",
+        context.vertex().id(),
+        outcome,
+        context.getTaskIndex(),
+        rule.remainingMillis(),
+        TimeUnit.NANOSECONDS.toMicros(context.scheduler().getNanoTime() - rule.startNanos()),
+        TimeUnit.NANOSECONDS.toMicros(busyNanos),
+        segments.size(),
+        partCount);
+  }
+
+  private void scheduleStep(double keyShare) {
+    resumeNanos = rule.computeResumeNanos(keyShare);
     long delayNanos = resumeNanos - context.scheduler().getNanoTime();
     if (delayNanos > 0) {
       context.scheduler().scheduleAction(delayNanos, context.wakeUp());

@@ -175,14 +175,17 @@ public final class Task {
     }
     long backgroundStartNanos = scheduler.getNanoTime();
     FiringTimer.Outcome outcome = runBackgroundStep();
+    boolean speculated = outcome == FiringTimer.Outcome.NO_CLOSED_WINDOW && runSpeculativeStep();
     worked |=
         outcome == FiringTimer.Outcome.FIRED
-            || (outcome == FiringTimer.Outcome.NO_CLOSED_WINDOW && runSpeculativeStep())
+            || speculated
             || (outcome == FiringTimer.Outcome.BUDGET_EXHAUSTED
                 && chain.outputEdges.values().stream().anyMatch(OutputEdge::packRecords));
     finishSlice(sliceStartNanos, backgroundStartNanos);
     firingTimer.recordSlice(outcome, sliceStartNanos, backgroundStartNanos, sliceEndNanos);
-    pacer.finishSlice(hasWorked ? sliceEndNanos - sliceStartNanos : 0, sliceEndNanos);
+    long sliceNanos = sliceEndNanos - sliceStartNanos;
+    pacer.recordBusyTime(hasWorked || speculated ? sliceNanos : 0, sliceEndNanos);
+    pacer.finishSlice(hasWorked ? sliceNanos : 0, sliceEndNanos);
     hasWorked = false;
     return worked;
   }

@@ -126,7 +126,15 @@ final class TaskPacer {
     dutyCycle.setShare(share, scheduler.getNanoTime());
   }
 
-  /** Returns true while the task must neither read its source nor fire windows. */
+  /** Charges a slice to the duty cycle, also if a rollback need not repeat its work. */
+  void recordBusyTime(long busyNanos, long nowNanos) {
+    long pauseNanos = dutyCycle.recordWork(busyNanos, nowNanos);
+    if (pauseNanos > 0) {
+      scheduler.scheduleAction(pauseNanos, setup.context().wakeUp());
+    }
+  }
+
+  /** Returns true while the task must not read its source, fire windows or speculate. */
   boolean isThrottled() {
     return dutyCycle.isPaused() && dutyCycle.continuePause(scheduler.getNanoTime());
   }
@@ -175,10 +183,6 @@ final class TaskPacer {
   /** Sends the request and the flushes that are due after a slice, and schedules the next. */
   void finishSlice(long workNanos, long nowNanos) {
     requestRule.recordSlice(workNanos, getInputPosition(), nowNanos);
-    long pauseNanos = dutyCycle.recordWork(workNanos, nowNanos);
-    if (pauseNanos > 0) {
-      scheduler.scheduleAction(pauseNanos, setup.context().wakeUp());
-    }
     long delayNanos = RequestRule.NEVER;
     long recordCount = 0;
     long millisUntilClose = Long.MAX_VALUE;

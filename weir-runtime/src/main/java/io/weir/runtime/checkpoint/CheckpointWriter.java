@@ -20,11 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes one worker's snapshots durable. The workers of a write group send them as parts to the
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * mailbox, with one checkpoint in flight.
  */
 final class CheckpointWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
   private static final int MAX_FRAGMENT_BYTES = 64 * 1024;
 
   /** A larger part would delay the group's upload by more than a request of its own takes. */
@@ -255,7 +259,11 @@ final class CheckpointWriter {
   private EncodedPart encodePart(
       long checkpointId, List<TaskSnapshot> snapshots, CheckpointOverflow overflow)
       throws IOException {
+    long startNanos = context.scheduler().getNanoTime();
     long overflowBytes = overflow.writeStripes();
+    if (overflowBytes > 0) {
+      logStep("stripes", checkpointId, overflowBytes, startNanos);
+    }
     CheckpointPart part = storage.createPart(checkpointId, objectIndex, snapshots);
     byte[] bytes = part.toBytes();
     return new EncodedPart(part, bytes, overflowBytes + bytes.length);
@@ -289,8 +297,13 @@ final class CheckpointWriter {
     startWrite(
         checkpointId,
         () -> {
+          long byteCount = parts.stream().mapToLong(part -> part.length).sum();
+          long startNanos = context.scheduler().getNanoTime();
           verifier.verifyParts(checkpointId, objectIndex, parts);
-          return storage.writeParts(checkpointId, objectIndex, parts);
+          long verifiedNanos = logStep("verification", checkpointId, 0, startNanos);
+          List<Long> displacements = storage.writeParts(checkpointId, objectIndex, parts);
+          logStep("object", checkpointId, byteCount, verifiedNanos);
+          return displacements;
         },
         displacements -> {
           for (int position = 0; position < groupSize; position++) {
@@ -300,6 +313,20 @@ final class CheckpointWriter {
           }
         },
         () -> {});
+  }
+
+  /** Logs for {@code benchmarks/workloads/grid/checkpoint-phases}, and returns the time. */
+  private long logStep(String step, long checkpointId, long byteCount, long startNanos) {
+    long nowNanos = context.scheduler().getNanoTime();
+    if (!context.deployment().job().region().isDeclared()) {
+      LOGGER.debug(
+          "step={} checkpointId={} byteCount={} durationMicros={}",
+          step,
+          checkpointId,
+          byteCount,
+          TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos));
+    }
+    return nowNanos;
   }
 
   private <T> void startWrite(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.codec.json.DebeziumPosition;
 import io.weir.testing.ExpectedFailure;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +40,7 @@ final class RecentChangesTest {
     assertThat(acceptEvent("a", "r", "'lsn':300,'ts_ms':5")).as("in a snapshot").isTrue();
     assertThat(acceptEvent("a", "u", "'lsn':null,'ts_ms':4")).as("without a position").isTrue();
     assertThat(acceptEvent("a", "u", "'lsn':200,'ts_ms':6")).as("in a restored database").isTrue();
-    assertThat(changes.acceptTombstone("a".getBytes(UTF_8))).isTrue();
+    assertThat(changes.acceptTombstone(computeDigest("a"))).isTrue();
   }
 
   /** A compressed transaction has one pos, and MariaDB 11.4 logs none for its rows. */
@@ -56,14 +57,17 @@ final class RecentChangesTest {
   }
 
   @Test
-  @ExpectedFailure(value = "debezium-repeated-event", message = "[a distant repetition]")
-  void dropsARepeatedEventAtAnyDistance() {
-    assertThat(acceptEvent("a", "u", "'lsn':2")).isTrue();
+  void leavesOnlyTheEventsBeforeAnEvictedChangeUndecided() {
+    assertThat(acceptEvent("a", "u", "'lsn':200,'ts_ms':4")).isTrue();
     for (int index = 0; index < 40_000; index++) {
-      assertThat(acceptEvent("key" + index, "u", "'lsn':3")).isTrue();
+      String source = "'lsn':100,'ts_ms':5";
+      assertThat(isUndecided("key" + index, source)).as("in a concurrent transaction").isFalse();
+      assertThat(acceptEvent("key" + index, "u", source)).isTrue();
     }
 
-    assertThat(acceptEvent("a", "u", "'lsn':1")).as("a distant repetition").isFalse();
+    assertThat(isUndecided("a", "'lsn':150,'ts_ms':3")).as("a distant repetition").isTrue();
+    assertThat(isUndecided("a", "'lsn':300,'ts_ms':3")).as("a long statement").isFalse();
+    assertThat(isUndecided("a", "'lsn':10,'ts_ms':6")).as("in a restored database").isFalse();
   }
 
   @Test
@@ -77,12 +81,23 @@ final class RecentChangesTest {
   }
 
   private boolean acceptEvent(String key, String operation, String source) {
+    return changes.acceptEvent(computeDigest(key), findPosition(operation, source));
+  }
+
+  private boolean isUndecided(String key, String source) {
+    return changes.findUndecidedPosition(computeDigest(key), findPosition("u", source)) != null;
+  }
+
+  private static UUID computeDigest(String key) {
+    return UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+  }
+
+  private static DebeziumPosition findPosition(String operation, String source) {
     byte[] event =
         "{'after':{},'source':{%s},'op':'%s'}"
             .formatted(source, operation)
             .replace('\'', '"')
             .getBytes(UTF_8);
-    return changes.acceptEvent(
-        key.getBytes(UTF_8), DebeziumPosition.findPosition(event, 0, event.length));
+    return DebeziumPosition.findPosition(event, 0, event.length);
   }
 }

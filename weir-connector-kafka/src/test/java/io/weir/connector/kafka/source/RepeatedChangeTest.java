@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +89,46 @@ final class RepeatedChangeTest {
       assertThat(output.tables.get(offset))
           .as("offset=%d", offset)
           .isEqualTo(expectedTables.get(offset));
+    }
+  }
+
+  /** Each repetition has more rows than a reader keeps, and the second one starts in the first. */
+  @Test
+  void keepsEachRowThroughLongRepetitionsAndRestores() throws Exception {
+    var random = new Random(2);
+    long startMillis = System.currentTimeMillis() - 3_600_000;
+    var originals = new ArrayList<Event>();
+    for (int index = 0; index < 80_000; index++) {
+      // The ids below 500 change at the start, and again in the middle.
+      int id = index % 40_000 < 500 ? index % 40_000 : index;
+      int price = random.nextInt(4) == 0 ? DELETED : index;
+      originals.add(createEvent(id, price, index + 1, startMillis + index));
+      if (price == DELETED) {
+        originals.add(new Event(id, DELETED, null));
+      }
+    }
+    var log = new ArrayList<>(originals);
+    log.addAll(originals.subList(0, 45_000));
+    log.addAll(originals);
+    try (var producer = kafka.createProducer(Map.of())) {
+      for (Event event : log) {
+        var _ =
+            producer.send(new ProducerRecord<>(topic, "{\"id\":" + event.id + "}", event.value));
+      }
+    }
+    var output = new TableOutput();
+    output.keepsTables = false;
+    readRecords(output, originals.size() + 1);
+    var expectedTable = new HashMap<Integer, Integer>();
+    originals.forEach(event -> expectedTable.put(event.id, event.price));
+    assertThat(output.table.equals(expectedTable)).as("the table after the originals").isTrue();
+
+    output.changedIds.clear();
+    for (int endOffset : List.of(originals.size() + 300, originals.size() + 45_200, log.size())) {
+      readRecords(output, endOffset);
+      assertThat(output.changedIds)
+          .as("the rows that changed up to offset=%d", endOffset)
+          .isEmpty();
     }
   }
 
@@ -187,25 +228,33 @@ final class RepeatedChangeTest {
   /** Keeps the prices by id after each record, and ends each poll after one. */
   private final class TableOutput implements SourceOutput<Row> {
     final List<Map<Integer, Integer>> tables = new ArrayList<>();
-    private final Map<Integer, Integer> table = new HashMap<>();
+    final Map<Integer, Integer> table = new HashMap<>();
+    final List<Integer> changedIds = new ArrayList<>();
+    boolean keepsTables = true;
 
     @Override
     public boolean emitRecord(SourceRecord record, Decoder<Row> decoder) {
       try {
         if (record.valueLength >= 0) {
           Row row = decoder.decodeValue(record.array, record.valueOffset, record.valueLength);
-          table.put(row.id, row.price);
+          putPrice(row.id, row.price);
         } else if (record.keyLength >= 0) {
           Decoder<?> keyDecoder = source.getKeyDecoder().decoder();
-          table.put(
+          putPrice(
               (Integer) keyDecoder.decodeValue(record.array, record.keyOffset, record.keyLength),
               DELETED);
         }
       } catch (MalformedRecordException exception) {
         throw new AssertionError(exception);
       }
-      tables.add(Map.copyOf(table));
+      tables.add(keepsTables ? Map.copyOf(table) : Map.of());
       return false;
+    }
+
+    private void putPrice(int id, int price) {
+      if (!Objects.equals(table.put(id, price), price)) {
+        changedIds.add(id);
+      }
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.weir.protocol.job.Retention;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Checks that operators keep the key functions and timer handlers of the state that they keep. */
 public record FunctionRules(JobPlan previous, UpdateRefusals refusals) {
@@ -33,28 +32,20 @@ public record FunctionRules(JobPlan previous, UpdateRefusals refusals) {
   private void checkKeyFunction(JobPlan.Vertex vertex, StateSchema entry) {
     String inputName = entry.name().substring(Retention.KEY_FUNCTION_PREFIX.length());
     String id = inputName.substring(0, inputName.lastIndexOf('/'));
-    List<KeyFingerprint> current = KeyFingerprint.parseValues(entry.valueSchemas());
+    KeyFingerprint current = KeyFingerprint.parseValues(entry.valueSchemas());
     // The state of a temporal join can come from another vertex.
     for (JobPlan.Vertex old : previous.vertices()) {
       List<String> values = Retention.findValues(old, entry.name());
       if (values == null || !keepsKeyedState(id, old, vertex)) {
         continue;
       }
-      List<KeyFingerprint> stored = KeyFingerprint.parseValues(values);
-      int index =
-          IntStream.range(0, Math.min(stored.size(), current.size()))
-              .filter(each -> stored.get(each).contradicts(current.get(each)))
-              .findFirst()
-              .orElse(-1);
-      if (index >= 0) {
+      KeyFingerprint stored = KeyFingerprint.parseValues(values);
+      if (stored.contradicts(current)) {
         refusals.addFailure(
             UpdateCheck.CHANGED_KEY,
             id,
             "the key function of %s gives a record another key than before, so a key would take over the state of another (it read the components %s, and now reads %s): keep that function, or start empty under a new id"
-                .formatted(
-                    inputName,
-                    stored.get(index).listReadPaths(),
-                    current.get(index).listReadPaths()));
+                .formatted(inputName, stored.listReadPaths(), current.listReadPaths()));
       }
     }
   }

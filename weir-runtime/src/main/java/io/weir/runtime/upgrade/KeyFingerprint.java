@@ -1,12 +1,14 @@
 package io.weir.runtime.upgrade;
 
+import com.sun.management.ThreadMXBean;
 import io.weir.api.graph.Key;
 import io.weir.codec.Codecs;
 import io.weir.state.KeyHash;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,41 +25,55 @@ public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<S
   /** Contradicts no other fingerprint. */
   private static final KeyFingerprint UNKNOWN = new KeyFingerprint(List.of(), List.of(), List.of());
 
-  private static final int SAMPLE_COUNT = 16;
   private static final String NO_KEY = "-";
-  private static final int VALUE_COUNT = 3;
 
-  /**
-   * Calls the function of {@code key}, and returns the stored form of two fingerprints. That of
-   * small numbers also compares an {@code int} with a {@code long}.
-   */
+  /** A call that allocates this much more than those of the first sample ends the samples. */
+  private static final long MAX_ADDED_BYTES = 64 << 10;
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  /** Calls the function of {@code key}, and returns the stored form of its fingerprint. */
   public static List<String> describeFunction(Class<?> recordType, Key<?, ?> key) {
-    return Stream.of(false, true)
-        .map(hasLargeLongs -> computeFingerprint(new SampleRecords(recordType, hasLargeLongs), key))
-        .flatMap(each -> Stream.of(each.keyHashes, each.leaves, each.readLeaves))
+    KeyFingerprint fingerprint = computeFingerprint(new SampleRecords(recordType), key);
+    return Stream.of(fingerprint.keyHashes, fingerprint.leaves, fingerprint.readLeaves)
         .map(words -> String.join(" ", words))
         .toList();
   }
 
   private static KeyFingerprint computeFingerprint(SampleRecords samples, Key<?, ?> key) {
-    List<String> keyHashes = hashKeys(samples, key, null);
-    if (!keyHashes.equals(hashKeys(samples, key, null))) {
-      return UNKNOWN;
-    }
     List<String> leaves = samples.getLeaves();
+    var keyHashes = new ArrayList<String>();
+    var readLeaves = new HashSet<String>();
+    long maxBytes = Long.MAX_VALUE;
+    for (int index = 0; index < SampleRecords.SAMPLE_COUNT; index++) {
+      String keyHash = hashKey(samples, key, index, null);
+      // Only the first call pays for loading classes.
+      long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+      if (!keyHash.equals(hashKey(samples, key, index, null))) {
+        return UNKNOWN;
+      }
+      long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+      if (allocatedBytes > maxBytes) {
+        break;
+      }
+      maxBytes = index == 0 ? allocatedBytes + MAX_ADDED_BYTES : maxBytes;
+      keyHashes.add(keyHash);
+      for (String leaf : leaves) {
+        if (!readLeaves.contains(leaf) && !keyHash.equals(hashKey(samples, key, index, leaf))) {
+          readLeaves.add(leaf);
+        }
+      }
+    }
     return new KeyFingerprint(
-        keyHashes,
-        leaves,
-        leaves.stream().filter(leaf -> !keyHashes.equals(hashKeys(samples, key, leaf))).toList());
+        keyHashes, leaves, leaves.stream().filter(readLeaves::contains).toList());
   }
 
   /** Takes a result of {@link #describeFunction}, or an empty list. */
-  static List<KeyFingerprint> parseValues(List<String> values) {
-    return values.stream()
-        .map(KeyFingerprint::splitText)
-        .gather(Gatherers.windowFixed(VALUE_COUNT))
-        .map(lists -> new KeyFingerprint(lists.get(0), lists.get(1), lists.get(2)))
-        .toList();
+  static KeyFingerprint parseValues(List<String> values) {
+    return values.isEmpty()
+        ? UNKNOWN
+        : new KeyFingerprint(
+            splitText(values.get(0)), splitText(values.get(1)), splitText(values.get(2)));
   }
 
   /**
@@ -78,21 +94,17 @@ public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<S
   }
 
   @SuppressWarnings("unchecked")
-  private static List<String> hashKeys(
-      SampleRecords samples, Key<?, ?> key, @Nullable String changedLeaf) {
+  private static String hashKey(
+      SampleRecords samples, Key<?, ?> key, int sampleIndex, @Nullable String changedLeaf) {
     var function = (Function<Object, Object>) key.function();
     var codec = Codecs.forType((Class<Object>) key.type());
-    var hashes = new ArrayList<String>();
-    for (int index = 0; index < SAMPLE_COUNT; index++) {
-      try {
-        byte[] bytes = codec.toBytes(function.apply(samples.createSample(index, changedLeaf)));
-        hashes.add(Integer.toHexString((int) KeyHash.computeHash(bytes, 0, bytes.length)));
-      } catch (ReflectiveOperationException | RuntimeException | AssertionError _) {
-        // The job's code may refuse values that its real input never has.
-        hashes.add(NO_KEY);
-      }
+    try {
+      byte[] bytes = codec.toBytes(function.apply(samples.createSample(sampleIndex, changedLeaf)));
+      return Integer.toHexString((int) KeyHash.computeHash(bytes, 0, bytes.length));
+    } catch (ReflectiveOperationException | RuntimeException | AssertionError _) {
+      // The job's code may refuse values that its real input never has.
+      return NO_KEY;
     }
-    return hashes;
   }
 
   private static List<String> splitText(String text) {

@@ -18,8 +18,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * store keys of these values, which therefore must never change.
  *
  * <p>Numbers are positive and fit an {@code int}, and strings have only digits. So a cast or a
- * normalization that real keys may never have needed changes no sample's key either. An {@code int}
- * or a {@code short} is below 1,000, since the job's code may take it as a size or a decimal scale.
+ * normalization that real keys may never have needed changes no sample's key either. The numbers of
+ * each sample are at most four times those of the one before it, since the job's code may take one
+ * as a size or a decimal scale.
  */
 final class SampleRecords {
   private record Scalar(String kind, IntFunction<Object> factory) {}
@@ -43,20 +44,22 @@ final class SampleRecords {
         throws ReflectiveOperationException;
   }
 
-  private static final int MIN_NUMBER = 100_000_000;
-  private static final int NUMBER_RANGE = 900_000_000;
+  static final int SAMPLE_COUNT = 32;
 
-  private static final int SMALL_NUMBER_COUNT = 999;
-  private static final Scalar LARGE_LONG = new Scalar("long", number -> (long) number);
+  /** The lowest number of the first sample is 2 to this power. */
+  private static final int MIN_EXPONENT = 2;
+
+  /** That of the last samples, whose numbers reach the largest {@code int}. */
+  private static final int MAX_EXPONENT = 30;
 
   private static final Map<Class<?>, Scalar> SCALARS =
       Map.ofEntries(
           defineScalar(Boolean.class, "boolean", number -> number % 2 == 0),
           defineScalar(Byte.class, "byte", number -> (byte) (number % 100)),
-          defineScalar(Short.class, "short", number -> (short) reduceNumber(number)),
+          defineScalar(Short.class, "short", number -> (short) (number % Short.MAX_VALUE)),
           defineScalar(Character.class, "char", number -> (char) ('0' + number % 10)),
-          defineScalar(Integer.class, "integer", SampleRecords::reduceNumber),
-          defineScalar(Long.class, "integer", number -> (long) reduceNumber(number)),
+          defineScalar(Integer.class, "integer", number -> number),
+          defineScalar(Long.class, "integer", number -> (long) number),
           defineScalar(Float.class, "float", number -> number % 10_000 / 4f),
           defineScalar(Double.class, "double", number -> number / 4.0),
           defineScalar(String.class, "string", Integer::toString),
@@ -72,12 +75,9 @@ final class SampleRecords {
 
   private final List<String> leaves = new ArrayList<>();
   private final Set<Class<?>> enclosingTypes = new HashSet<>();
-  private final boolean hasLargeLongs;
   private final Generator generator;
 
-  /** Without {@code hasLargeLongs}, a {@code long} equals an {@code int} with the same path. */
-  SampleRecords(Class<?> type, boolean hasLargeLongs) {
-    this.hasLargeLongs = hasLargeLongs;
+  SampleRecords(Class<?> type) {
     generator = createGenerator(type, "record");
   }
 
@@ -111,7 +111,7 @@ final class SampleRecords {
   private Generator createClassGenerator(Class<?> type, String path) {
     Class<?> boxedType = MethodType.methodType(type).wrap().returnType();
     if (SCALARS.get(boxedType) instanceof Scalar scalar) {
-      return addLeaf(path, hasLargeLongs && boxedType == Long.class ? LARGE_LONG : scalar);
+      return addLeaf(path, scalar);
     }
     if (type.isEnum()) {
       return addChoice(
@@ -184,15 +184,12 @@ final class SampleRecords {
     String leaf = path + ":" + scalar.kind();
     leaves.add(leaf);
     return (sampleIndex, changedLeaf) -> {
-      var random = new Random(31L * path.hashCode() + sampleIndex * 0x9E3779B97F4A7C15L);
-      int usualNumber = random.nextInt(NUMBER_RANGE);
-      int number = leaf.equals(changedLeaf) ? random.nextInt(NUMBER_RANGE) : usualNumber;
-      return scalar.factory().apply(MIN_NUMBER + number);
+      var random = new SplittableRandom((long) path.hashCode() << 32 | sampleIndex);
+      int minNumber = 1 << Math.min(MIN_EXPONENT + sampleIndex, MAX_EXPONENT);
+      int usualNumber = random.nextInt(minNumber);
+      int number = leaf.equals(changedLeaf) ? random.nextInt(minNumber) : usualNumber;
+      return scalar.factory().apply(minNumber + number);
     };
-  }
-
-  private static int reduceNumber(int number) {
-    return 1 + number % SMALL_NUMBER_COUNT;
   }
 
   private static Map.Entry<Class<?>, Scalar> defineScalar(

@@ -2,6 +2,7 @@ package io.weir.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
@@ -12,16 +13,19 @@ import io.weir.api.Windows;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
 import io.weir.api.state.ValueSpec;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriverTest.UnreachableSink;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates that change an operator's key function or remove its timer handler. */
 final class FunctionUpdateTest {
@@ -45,7 +49,9 @@ final class FunctionUpdateTest {
 
   record ExtendedOrder(long added, long shop, int customer) {}
 
-  record Amount(long unscaled, int scale, short width) {}
+  record Amount(long unscaled, int scale, short width, String digits) {}
+
+  record IntOrder(int customer, int shop) {}
 
   private static final Order ORDER =
       new Order(1, 2, new Address("turku", "fi"), Channel.WEB, List.of("a"));
@@ -145,23 +151,65 @@ final class FunctionUpdateTest {
     }
   }
 
-  @Test
-  void passesNoLargeSizeToAKeyFunction() {
-    var maxSize = new AtomicInteger();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void passesNoLargeSizeToAKeyFunctionThatAllocatesByIt(int componentIndex) {
+    var maxSize = new AtomicLong();
     Job job =
         createCount(
             "count",
             Amount.class,
-            order -> new Amount(order.shop(), 1, (short) 1),
+            order -> new Amount(order.shop(), 1, (short) 1, "1"),
             amount -> {
-              maxSize.accumulateAndGet(Math.max(amount.scale(), amount.width()), Math::max);
-              return amount.unscaled();
+              long size =
+                  List.<Number>of(
+                          amount.unscaled(),
+                          amount.scale(),
+                          amount.width(),
+                          Long.valueOf(amount.digits()))
+                      .get(componentIndex)
+                      .longValue();
+              maxSize.accumulateAndGet(size, Math::max);
+              String text = BigDecimal.valueOf(1, (int) Math.min(size, 1 << 20)).toPlainString();
+              return amount.unscaled() + text.indexOf('0');
             });
     try (var driver = new JobTestDriver(job, Map.of())) {
       driver.pipeInput("orders", ORDER);
       assertThat(driver.readOutput("output", String.class)).containsExactly("2 1");
     }
-    assertThat(maxSize.get()).isBetween(2, 999);
+    assertThat(maxSize.get()).isBetween(1000L, 1L << 18);
+  }
+
+  @Test
+  void refusesAnotherIntComponentUnderEachDivisor() {
+    for (int exponent = 0; exponent <= 8; exponent++) {
+      long divisor = (long) Math.pow(10, exponent);
+      Function<Order, IntOrder> narrow = order -> new IntOrder(1, 2);
+      Job stored =
+          createCount("count", IntOrder.class, narrow, order -> order.customer() / divisor);
+      Job changed = createCount("count", IntOrder.class, narrow, order -> order.shop() / divisor);
+      try (var driver = new JobTestDriver(stored, Map.of())) {
+        assertThatIllegalArgumentException()
+            .as("divisor=%d", divisor)
+            .isThrownBy(() -> driver.updateJob(changed, Map.of()))
+            .withMessageContaining("[record.customer], and now reads [record.shop]");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "key-samples-miss-or-harm", message = "the update to another key")
+  void refusesAKeyFunctionThatDiffersOnlyForRealRecords() {
+    Job changed =
+        createCount(
+            "count",
+            order -> order.address().country().equals("fi") ? order.shop() : order.customer());
+    try (var driver = new JobTestDriver(createCount("count", Order::customer), Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      assertThat(catchThrowable(() -> driver.updateJob(changed, Map.of())))
+          .as("the update to another key")
+          .isInstanceOf(IllegalArgumentException.class);
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.weir.api.connector.SourceReader;
 import io.weir.api.connector.SourceRecord;
 import io.weir.api.connector.StartPosition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -226,7 +227,12 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
       if (!missing.isEmpty()) {
         output.reportGaps(
             partition,
-            new LogGaps(missing.getFirst(), missing.getLast(), endOffsets[partition], firstOffset));
+            new LogGaps(
+                missing.getFirst(),
+                missing.getLast(),
+                endOffsets[partition],
+                firstOffset,
+                findUniqueEndOffset(partition)));
         var boundaries = new ArrayList<Long>();
         for (long offset = startOffsets[partition]; offset <= firstOffset; offset++) {
           boolean retained = offset == firstOffset || partitions.get(partition).containsKey(offset);
@@ -239,6 +245,16 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
               partition, new RetainedOffsets(startOffsets[partition], boundaries));
         }
       }
+    }
+
+    private long findUniqueEndOffset(int partition) {
+      var keys = new HashSet<Integer>();
+      for (Map.Entry<Long, Entry> stored : partitions.get(partition).entrySet()) {
+        if (stored.getValue().id() >= TOMBSTONE && !keys.add(stored.getValue().key())) {
+          return stored.getKey();
+        }
+      }
+      return endOffsets[partition];
     }
 
     private void scheduleFetch() {

@@ -33,6 +33,9 @@ final class MissingVersionsTest {
   /** With the parameter {@code filter}, a version with this id does not reach the join. */
   private static final int FILTERED_ID = 1_000_000;
 
+  /** A version with this id belongs to the join's next key. */
+  private static final int MOVED_ID = 2_000_000;
+
   record Row(int reading, int version) {}
 
   /** When the log loses records that the job has to read. */
@@ -49,7 +52,7 @@ final class MissingVersionsTest {
   private CompactedLog versions;
   private Random random;
   private Trigger trigger;
-  private boolean writesTombstones = true;
+  private int joinKeyCount = KEY_COUNT;
 
   /** The rows that the job has published before a rewind. */
   private int earlierRowCount;
@@ -81,8 +84,6 @@ final class MissingVersionsTest {
     createScenario(seed);
     versions.fetchSize = 1 + random.nextInt(20);
     loseVersions(false);
-    // After a rewind past retention, a deleted key is as unknown as one that never had a version.
-    writesTombstones = trigger != Trigger.REWIND;
     appendEntries(30, true);
     appendHeartbeats();
 
@@ -213,7 +214,6 @@ final class MissingVersionsTest {
 
   /** The log's keys 3 and 11 are both key 3 of the join. */
   @Test
-  @ExpectedFailure(value = "other-compaction-key-hides-version", message = "the published rows")
   void publishesNoRowWithALostVersionOfAnotherCompactionKey() {
     createScenario(1);
     versions.decodesKeys = false;
@@ -223,6 +223,115 @@ final class MissingVersionsTest {
     scenario.submitJob(parameters);
 
     assertNoWrongRow();
+  }
+
+  /** Each key of the join has three keys of the log, in both partitions. */
+  @SeededTest(seedCount = 12)
+  void publishesNoRowWithALostVersionOfRandomCompactionKeys(long seed) {
+    createScenario(seed);
+    joinKeyCount = 3;
+    versions.decodesKeys = false;
+    versions.confirmsRecords = seed % 2 == 0;
+    if (!versions.confirmsRecords) {
+      stopAfterAllKeys();
+    }
+    for (int count = 0; count < 14; count++) {
+      versions.appendEntry(versions.history.size(), random.nextInt(3 * joinKeyCount));
+      scenario.advanceClock(10);
+      readings.appendEntry(count, random.nextInt(joinKeyCount));
+      scenario.advanceClock(10);
+    }
+    versions.compactLog(false);
+    if (versions.confirmsRecords) {
+      scenario.submitJob(parameters);
+    } else {
+      assertThat(scenario.updateJob(parameters)).isCompleted();
+    }
+
+    assertNoWrongRow();
+  }
+
+  /** The log's key 11 is key 3 of the join, until its replacement belongs to key 4. */
+  @Test
+  @ExpectedFailure(value = "other-compaction-key-hides-version", message = "the published rows")
+  void publishesNoRowWithALostVersionWhoseReplacementHasAnotherKey() {
+    createScenario(1);
+    versions.decodesKeys = false;
+    versions.confirmsRecords = true;
+    appendAllKeys();
+    replaceVersion(3 + KEY_COUNT, MOVED_ID);
+    scenario.submitJob(parameters);
+
+    assertNoWrongRow();
+  }
+
+  @SeededTest(seedCount = 4)
+  void joinsTheOtherKeysAfterTheLastRecordOfOneWasFiltered(long seed) {
+    resumeAfterFilteredRecord(seed);
+    for (int key = 0; key < KEY_COUNT; key++) {
+      if (key != 3) {
+        readings.appendEntry(key, key);
+      }
+    }
+    appendHeartbeats();
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(computeRows());
+
+    versions.appendEntry(versions.history.size(), 3);
+    scenario.advanceClock(10);
+    readings.appendEntry(3, 3);
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(computeRows());
+  }
+
+  @Test
+  @ExpectedFailure(value = "filtered-version-stops-resumption", message = "the published rows")
+  void joinsAKeyWhoseLastRecordWasFilteredBeforeTheGap() {
+    resumeAfterFilteredRecord(1);
+    readings.appendEntry(0, 3);
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).as("the published rows").isEqualTo(computeRows());
+  }
+
+  @SeededTest(seedCount = 2)
+  void publishesNoRowWithALostVersionLongAfterItsGap(long seed) {
+    createScenario(seed);
+    parameters.put("filter", "true");
+    stopAfterAllKeys();
+    versions.appendEntry(versions.history.size(), 3);
+    versions.appendEntry(FILTERED_ID, 3);
+    versions.compactKey(3);
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    appendHeartbeats();
+    scenario.advanceClock(10_000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    readings.appendEntry(0, 3);
+
+    assertNoWrongRow();
+  }
+
+  /** The log has both versions of key 5, so the later one has replaced no record. */
+  @SeededTest(seedCount = 4)
+  void joinsAVersionFromBeforeTheStopWhoseSuccessorIsNotCompacted(long seed) {
+    createScenario(seed);
+    stopAfterAllKeys();
+    versions.appendEntry(versions.history.size(), 3);
+    scenario.advanceClock(10);
+    readings.appendEntry(0, 5);
+    scenario.advanceClock(10);
+    versions.appendEntry(versions.history.size(), 3);
+    versions.compactKey(3);
+    versions.appendEntry(versions.history.size(), 5);
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).containsExactlyInAnyOrderElementsOf(computeRows());
   }
 
   /** The cleaner has not reached the first version of key 5, so that has replaced none. */
@@ -323,6 +432,21 @@ final class MissingVersionsTest {
     assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
   }
 
+  /** The job reads and filters the last record of key 3. Then it misses one of key 5. */
+  private void resumeAfterFilteredRecord(long seed) {
+    createScenario(seed);
+    parameters.put("filter", "true");
+    appendAllKeys();
+    versions.appendEntry(FILTERED_ID, 3);
+    scenario.submitJob(parameters);
+    scenario.advanceClock(2000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    versions.appendEntry(versions.history.size(), 5);
+    versions.appendEntry(versions.history.size(), 5);
+    compactVersions();
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+  }
+
   /** Removes the version that a reading needs. That reading is later than the gap. */
   private void replaceVersion(int key, int replacementId) {
     versions.appendEntry(versions.history.size(), key);
@@ -367,8 +491,7 @@ final class MissingVersionsTest {
       } else if (draw == 3) {
         versions.appendEntry(CompactedLog.INVISIBLE, key);
       } else {
-        boolean deletes = draw == 4 && writesTombstones;
-        versions.appendEntry(deletes ? CompactedLog.TOMBSTONE : versions.history.size(), key);
+        versions.appendEntry(draw == 4 ? CompactedLog.TOMBSTONE : versions.history.size(), key);
       }
       scenario.advanceClock(1 + random.nextInt(30));
     }
@@ -435,7 +558,7 @@ final class MissingVersionsTest {
                   },
                   last);
     }
-    var keyed = table.keyBy(Integer.class, entry -> entry.key() % KEY_COUNT);
+    var keyed = table.keyBy(Integer.class, this::getJoinKey);
     TemporalJoinFunction<Entry, Entry, Row> function =
         (reading, version, output) ->
             output.emit(new Row(reading.id(), version == null ? -1 : version.id()));
@@ -447,6 +570,10 @@ final class MissingVersionsTest {
         Row.class);
   }
 
+  private int getJoinKey(Entry version) {
+    return (version.key() + (version.id() == MOVED_ID ? 1 : 0)) % joinKeyCount;
+  }
+
   private List<Row> computeRows() {
     return readings.history.stream()
         .filter(reading -> reading.id() >= 0)
@@ -455,7 +582,7 @@ final class MissingVersionsTest {
                 new Row(
                     reading.id(),
                     versions.history.stream()
-                        .filter(version -> version.key() % KEY_COUNT == reading.key())
+                        .filter(version -> getJoinKey(version) == reading.key())
                         .filter(version -> version.timestamp() <= reading.timestamp())
                         .mapToInt(Entry::id)
                         .filter(id -> id >= CompactedLog.TOMBSTONE && id != FILTERED_ID)

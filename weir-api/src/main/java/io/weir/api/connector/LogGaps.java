@@ -10,5 +10,14 @@ package io.weir.api.connector;
  * @param intactOffset each record that the reader emits from this offset on was still in the log
  *     once those offsets were missing, so no later record of its key is missing. It is 0 if that
  *     holds for all records since the start of the log.
+ * @param uniqueEndOffset the records before it may be the first of their keys that the log has, and
+ *     so may have replaced missing ones. It is that of the first record whose key the log also has
+ *     earlier, since compaction has not reached that record.
  */
-public record LogGaps(long firstOffset, long lastOffset, long endOffset, long intactOffset) {}
+public record LogGaps(
+    long firstOffset, long lastOffset, long endOffset, long intactOffset, long uniqueEndOffset) {
+  /** Creates gaps for which the log's keys have not been compared. */
+  public LogGaps(long firstOffset, long lastOffset, long endOffset, long intactOffset) {
+    this(firstOffset, lastOffset, endOffset, intactOffset, endOffset);
+  }
+}

@@ -75,15 +75,16 @@ public interface SourceOutput<T> {
 
   /**
    * Reports {@code gaps} before the partition's position passes them, after {@link
-   * SourceReader#requestGapReports}. Their {@code intactOffset} replaces that of earlier reports.
+   * SourceReader#requestGapReports}. Their {@code intactOffset} and {@code uniqueEndOffset} replace
+   * those of earlier reports.
    */
   default void reportGaps(int partition, LogGaps gaps) {}
 
   /**
    * Reports which of the records before {@link LogGaps#intactOffset} the log still has, after
    * {@link #reportGaps} and before the position reaches their end. Those that have replaced the
-   * others are before the {@link LogGaps#endOffset} of a report. A join then fails if it has a
-   * version that the log has lost, and no later one.
+   * others are before the {@link LogGaps#endOffset} of a report. A join then fails each lookup of a
+   * version that the log has lost.
    */
   default void reportRetainedOffsets(int partition, RetainedOffsets offsets) {}
 

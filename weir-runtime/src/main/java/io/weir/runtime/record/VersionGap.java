@@ -16,12 +16,21 @@ public record VersionGap(
     long firstOffset,
     long lastOffset,
     long intactOffset,
+    long uniqueEndOffset,
     long firstTime,
     long lastTime,
     long endTime,
     RetainedOffsets retained) {
   public VersionGap withRetained(RetainedOffsets newRetained) {
     return new VersionGap(
-        origin, firstOffset, lastOffset, intactOffset, firstTime, lastTime, endTime, newRetained);
+        origin,
+        firstOffset,
+        lastOffset,
+        intactOffset,
+        uniqueEndOffset,
+        firstTime,
+        lastTime,
+        endTime,
+        newRetained);
   }
 }

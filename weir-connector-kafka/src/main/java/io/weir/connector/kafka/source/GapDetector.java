@@ -53,7 +53,7 @@ final class GapDetector {
   /**
    * Must precede {@link PartitionCursor#acceptData}.
    *
-   * @param memoryBytes the heap for a report of the retained offsets
+   * @param memoryBytes the heap for the retained offsets, and as much for the hashes of keys
    */
   void checkResponse(
       BrokerClient client,
@@ -92,15 +92,21 @@ final class GapDetector {
       var partition = new TopicPartition(layout.topic(), cursor.partition);
       LogGaps confirmed = confirmRecords(client, broker, partition, gaps);
       long startOffset = Math.max(0, data.logStartOffset());
-      if (confirmed.intactOffset() > startOffset && !repaired) {
-        long maxBoundaryCount =
-            Math.min(
-                RetainedOffsets.MAX_BOUNDARY_COUNT / layout.leaders().size(),
-                memoryBytes / BOUNDARY_BYTES);
-        if (OffsetScan.readOffsets(
-                client, broker, partition, startOffset, confirmed.intactOffset(), maxBoundaryCount)
-            instanceof OffsetScan scan) {
-          addScanReport(cursor.partition, confirmed, scan);
+      boolean comparesOffsets = confirmed.intactOffset() > startOffset && !repaired;
+      // No retained record precedes a gap that only retention has made.
+      boolean comparesKeys = confirmed.lastOffset() >= startOffset;
+      if (comparesOffsets || comparesKeys) {
+        var scan =
+            new OffsetScan(
+                startOffset,
+                comparesOffsets ? confirmed.intactOffset() : startOffset,
+                comparesKeys ? confirmed.endOffset() : startOffset,
+                Math.min(
+                    RetainedOffsets.MAX_BOUNDARY_COUNT / layout.leaders().size(),
+                    memoryBytes / BOUNDARY_BYTES),
+                memoryBytes);
+        if (scan.readRecords(client, broker, partition)) {
+          addScanReports(cursor.partition, confirmed, scan, comparesOffsets);
         }
       }
       openGaps = null;
@@ -129,14 +135,22 @@ final class GapDetector {
     return gaps;
   }
 
-  private void addScanReport(int partition, LogGaps gaps, OffsetScan scan) {
-    if (scan.stableOffset() > gaps.endOffset()) {
-      addReport(
-          partition,
-          new LogGaps(
-              gaps.firstOffset(), gaps.lastOffset(), scan.stableOffset(), gaps.intactOffset()));
+  private void addScanReports(
+      int partition, LogGaps gaps, OffsetScan scan, boolean comparesOffsets) {
+    var scanned =
+        new LogGaps(
+            gaps.firstOffset(),
+            gaps.lastOffset(),
+            comparesOffsets ? Math.max(gaps.endOffset(), scan.getStableOffset()) : gaps.endOffset(),
+            gaps.intactOffset(),
+            scan.getUniqueEndOffset());
+    if (!scanned.equals(gaps)) {
+      addReport(partition, scanned);
     }
-    reports.add(output -> output.reportRetainedOffsets(partition, scan.offsets()));
+    if (comparesOffsets) {
+      RetainedOffsets offsets = scan.getRetainedOffsets();
+      reports.add(output -> output.reportRetainedOffsets(partition, offsets));
+    }
   }
 
   private void addReport(int partition, LogGaps gaps) {

@@ -1,6 +1,7 @@
 package io.weir.connector.kafka.source;
 
 import static io.weir.connector.kafka.FakeBroker.createBatch;
+import static io.weir.connector.kafka.TestSettings.unwrapSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,11 +9,14 @@ import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.RetainedOffsets;
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
+import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
@@ -114,11 +118,63 @@ final class GapDetectorTest {
   }
 
   @Test
-  @ExpectedFailure(value = "tombstone-check-bypassed", message = "the retained offsets")
   void reportsTheRetainedOffsetsOfALargeTable() throws Exception {
-    assertThat(readOffsetsAfterCompaction(LARGE_VALUE_BYTES))
-        .as("the retained offsets")
-        .isEqualTo(RETAINED_OFFSETS);
+    assertThat(readOffsetsAfterCompaction(LARGE_VALUE_BYTES)).isEqualTo(RETAINED_OFFSETS);
+  }
+
+  @Test
+  void endsTheUniqueKeysAtTheFirstRepeatedOne() throws Exception {
+    broker.batches =
+        offset ->
+            offset == 2
+                ? null
+                : MemoryRecords.withRecords(
+                    offset,
+                    Compression.NONE,
+                    0,
+                    new SimpleRecord(0, new byte[] {(byte) (offset % 5)}, new byte[1]));
+
+    assertThat(readGaps(0).getLast()).isEqualTo(new LogGaps(2, 2, END_OFFSET, 0, 5));
+  }
+
+  @Test
+  void reportsTheLatestRetainedOffsetsOfAFragmentedTable() throws Exception {
+    RetainedOffsets offsets = scanEvenOffsets(4).getRetainedOffsets();
+
+    assertThat(offsets).isEqualTo(new RetainedOffsets(3, List.of(4L, 5L, 6L, 7L, 8L)));
+  }
+
+  @Test
+  @ExpectedFailure(value = "tombstone-check-bypassed", message = "the absence of offset=1")
+  void reportsAllRetainedOffsetsOfAFragmentedTable() throws Exception {
+    RetainedOffsets offsets = scanEvenOffsets(4).getRetainedOffsets();
+
+    assertThat(offsets.lacksOffset(1)).as("the absence of offset=1").isTrue();
+  }
+
+  @Test
+  void findsEachRepeatedKeyWithinTheMemoryLimit() {
+    var keys = new KeyHashSet(1 << 20);
+    int keyCount = 0;
+    while (keys.addKey(Integer.toString(keyCount).getBytes(UTF_8))) {
+      keyCount++;
+      assertThat(keys.addKey(Integer.toString(keyCount / 2).getBytes(UTF_8))).isFalse();
+    }
+
+    assertThat(keyCount).isEqualTo(49_152);
+  }
+
+  private OffsetScan scanEvenOffsets(int maxBoundaryCount) throws Exception {
+    broker.batches = offset -> offset % 2 == 0 ? createKeyedBatch(offset, 1) : null;
+    broker.setRecordCount(END_OFFSET + 1);
+    var scan = new OffsetScan(0, END_OFFSET, 0, maxBoundaryCount, 0);
+    try (var client =
+        new BrokerClient(unwrapSettings(FakeBroker.createSettings(Map.of(), broker)))) {
+      Node leader = client.fetchLayout(FakeBroker.TOPIC).leaders().getFirst();
+      assertThat(scan.readRecords(client, leader, new TopicPartition(FakeBroker.TOPIC, 0)))
+          .isTrue();
+    }
+    return scan;
   }
 
   private RetainedOffsets readOffsetsAfterCompaction(int valueBytes) throws Exception {

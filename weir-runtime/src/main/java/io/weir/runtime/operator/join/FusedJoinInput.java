@@ -96,7 +96,7 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
     for (int index = 0; index < count; index++) {
       current.copyFrom(records[index]);
       if (join.missing.needsCheck(times[index], versions[index])) {
-        join.missing.checkLookup(keys.getKey(index), times[index]);
+        join.missing.checkLookup(keys.getKey(index), times[index], versions[index]);
       }
       function.joinRecord(values[index], versions[index], this);
     }

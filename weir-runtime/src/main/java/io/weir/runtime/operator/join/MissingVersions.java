@@ -19,6 +19,7 @@ import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -35,7 +36,7 @@ final class MissingVersions {
   private static final String SECTION = "missing-versions";
 
   /** The stored form. */
-  record State(List<VersionGap> gaps) {}
+  record State(List<VersionGap> gaps, List<LostVersions.Entry> lostVersions) {}
 
   private final String joinId;
   private final String jobName;
@@ -52,6 +53,7 @@ final class MissingVersions {
   private final Set<String> indirectSourceIds = new HashSet<>();
 
   private final Set<VersionGap> gaps = new LinkedHashSet<>();
+  private final LostVersions lostVersions = new LostVersions();
 
   /** No gap affects a lookup from this time on. */
   private long endTime = Times.UNKNOWN;
@@ -88,11 +90,15 @@ final class MissingVersions {
         }
       }
     }
-    addGaps(readGaps(context.restored()));
+    State restored = readState(context.restored());
+    addGaps(restored.gaps());
+    restored.lostVersions().stream()
+        .filter(entry -> sourceIds.containsKey(Origins.getSourceCode(entry.origin())))
+        .forEach(lostVersions::addEntry);
   }
 
   static void copySection(RestoredState restored, SnapshotWriter snapshot) {
-    snapshot.putSection(SECTION, State.class, new State(readGaps(restored)));
+    snapshot.putSection(SECTION, State.class, readState(restored));
   }
 
   /** Takes those {@code announced} gaps that belong to this join's versions. */
@@ -108,14 +114,32 @@ final class MissingVersions {
 
   /** Returns false if {@link #checkLookup} accepts a lookup at {@code time} with that result. */
   boolean needsCheck(long time, @Nullable Object value) {
+    return !lostVersions.isEmpty() || isBeforeEndTime(time, value);
+  }
+
+  private boolean isBeforeEndTime(long time, @Nullable Object value) {
     return time < endTime && (value == null || time < valueEndTime);
   }
 
   /** Throws an IllegalStateException if a missing record can be the version of {@code key}. */
-  void checkLookup(StateKey key, long time) {
+  void checkLookup(StateKey key, long time, @Nullable Object value) {
+    if (!isBeforeEndTime(time, value) && !lostVersions.hasKey(key)) {
+      return;
+    }
     VersionHistory.Neighbors neighbors = versions.findNeighbors(key, time);
+    if (lostVersions.checkVersion(key, time, neighbors.current())) {
+      throw new IllegalStateException(
+          "the record's version at time=%s is unknown: the log of the versions no longer has key=%s in the version that the join has. Either its tombstone has expired unread, or a filtered or rejected record has replaced it, and compaction has removed unread records. Other keys may be affected too. Write the records and tombstones of that period again, or the join keeps their older versions. Then run `weir job update %s %s`"
+              .formatted(
+                  Instant.ofEpochMilli(time),
+                  Codecs.forType(keyType)
+                      .fromBytes(
+                          Arrays.copyOfRange(key.array, key.offset, key.offset + key.length)),
+                  jobName,
+                  UpdateCheck.MISSING_VERSIONS.formatOption(joinId)));
+    }
     for (VersionGap gap : gaps) {
-      if (mayHideVersion(gap, time, neighbors.current(), neighbors.next())) {
+      if (mayHideVersion(gap, key, time, neighbors.current())) {
         throw new IllegalStateException(
             "the record's version at time=%s is unknown: compaction or retention has removed unread records from offset=%d to offset=%d of source=%s partition=%d. To join such records with the versions that remain, run `weir job update %s %s`. To prevent this, keep the versions for longer than the job stops, lags or rewinds: in a compacted Kafka topic, with min.compaction.lag.ms"
                 .formatted(
@@ -131,9 +155,8 @@ final class MissingVersions {
   }
 
   /**
-   * Throws an IllegalStateException if the join has a version that the log has lost, and not its
-   * replacement, in a gap before {@code versionTime}. A source's time passes a gap only after all
-   * records up to its end.
+   * Finds the {@link LostVersions} of the gaps before {@code versionTime}. A source's time passes a
+   * gap only after all records up to its end.
    */
   void checkKeys(long versionTime) {
     if (versionTime <= keyCheckTime) {
@@ -143,16 +166,7 @@ final class MissingVersions {
         gaps.stream()
             .filter(gap -> awaitsComparison(gap) && gap.firstTime() < versionTime)
             .toList();
-    StateKey key =
-        versions.findKey(history -> dueGaps.stream().anyMatch(gap -> lacksVersion(gap, history)));
-    if (key != null) {
-      throw new IllegalStateException(
-          "the log of the versions no longer has key=%s in the version that the join has, and the join got no later one. Either its tombstone has expired unread, or a filtered or rejected record has replaced it, and compaction has removed unread records in between. Other keys may be affected too. Write the records and tombstones of that period again, or the join keeps their older versions. Then run `weir job update %s %s`"
-              .formatted(
-                  Codecs.forType(keyType).fromBytes(key.array),
-                  jobName,
-                  UpdateCheck.MISSING_VERSIONS.formatOption(joinId)));
-    }
+    versions.visitHistories(history -> lostVersions.compareVersions(history, dueGaps));
     dueGaps.forEach(gaps::remove);
     addGaps(
         dueGaps.stream()
@@ -167,43 +181,53 @@ final class MissingVersions {
     if (gaps.removeIf(gap -> gap.endTime() <= minLookupTime && !awaitsComparison(gap))) {
       updateEndTimes();
     }
-    if (!gaps.isEmpty()) {
-      snapshot.putSection(SECTION, State.class, new State(List.copyOf(gaps)));
+    lostVersions.pruneEntries(minLookupTime);
+    if (!gaps.isEmpty() || !lostVersions.isEmpty()) {
+      snapshot.putSection(
+          SECTION, State.class, new State(List.copyOf(gaps), lostVersions.listEntries()));
     }
   }
 
+  /** Returns true if compaction can have removed a record of {@code gap} for {@code version}. */
+  static boolean mayBeReplacement(VersionGap gap, @Nullable Version version) {
+    return version != null
+        && version.origin == gap.origin()
+        && version.offset < gap.uniqueEndOffset();
+  }
+
   /**
-   * A missing version was replaced either by a record that is missing too, such as an expired
-   * tombstone, or by the key's {@code next} version. That also removes the {@code current} one.
+   * Returns true if a record of {@code gap} can follow {@code current} up to {@code time}, and the
+   * log has a trace of its replacement.
    */
-  private static boolean mayHideVersion(
-      VersionGap gap, long time, @Nullable Version current, @Nullable Version next) {
+  private boolean mayHideVersion(
+      VersionGap gap, StateKey key, long time, @Nullable Version current) {
     boolean samePartition = current != null && current.origin == gap.origin();
     if (time < gap.firstTime()
-        || (current != null && samePartition && current.offset >= gap.intactOffset())) {
+        || time >= gap.endTime()
+        || (current != null
+            && (samePartition
+                ? current.offset > gap.lastOffset()
+                : current.logTime > gap.lastTime()))) {
       return false;
     }
-    // checkKeys has found such a version in the log.
-    if (current != null
-        && samePartition
-        && !current.isDeletion()
-        && current.offset >= gap.retained().startOffset()
-        && (next == null || next.logTime > gap.endTime())) {
-      return false;
+    Version next = versions.findNextVersion(key, gap.origin(), time);
+    if (current != null && samePartition && isRetained(gap, current)) {
+      // Compaction would have removed it with a later record of its own key in the log.
+      return mayBeReplacement(gap, next);
     }
+    // The replacement is missing too, like an expired tombstone, or a running cleaner has read it.
     return (time < gap.lastTime() && (current == null || samePartition))
-        || (next != null && next.origin == gap.origin() && next.logTime <= gap.endTime());
+        || (next != null && next.logTime <= gap.endTime());
+  }
+
+  /** A version that the log has lost counts too if {@link #checkKeys} has examined it. */
+  private static boolean isRetained(VersionGap gap, Version version) {
+    return version.offset >= gap.intactOffset()
+        || (!version.isDeletion() && version.offset >= gap.retained().startOffset());
   }
 
   private static boolean awaitsComparison(VersionGap gap) {
     return !gap.retained().boundaries().isEmpty();
-  }
-
-  private static boolean lacksVersion(VersionGap gap, VersionHistory history) {
-    return history.findNeighbors(gap.endTime()).current() instanceof Version version
-        && version.origin == gap.origin()
-        && !version.isDeletion()
-        && gap.retained().lacksOffset(version.offset);
   }
 
   /** The job may have had a version of any key that the log has lost at {@code startOffsets}. */
@@ -218,6 +242,7 @@ final class MissingVersions {
                 0,
                 lastOffset,
                 0,
+                0,
                 Times.UNKNOWN,
                 Times.END,
                 Times.END,
@@ -227,6 +252,7 @@ final class MissingVersions {
   }
 
   private void updateEndTimes() {
+    versions.setKeepsDeletions(!gaps.isEmpty());
     keyCheckTime =
         gaps.stream()
             .filter(MissingVersions::awaitsComparison)
@@ -235,14 +261,22 @@ final class MissingVersions {
     endTime = gaps.stream().mapToLong(VersionGap::endTime).reduce(Times.UNKNOWN, Math::max);
     valueEndTime =
         gaps.stream()
-            .filter(gap -> gap.intactOffset() > 0 || gap.endTime() != Times.END)
+            .filter(
+                gap ->
+                    gap.intactOffset() > 0
+                        || gap.uniqueEndOffset() > 0
+                        || gap.endTime() != Times.END)
             .mapToLong(VersionGap::endTime)
             .reduce(Times.UNKNOWN, Math::max);
   }
 
-  private static List<VersionGap> readGaps(RestoredState restored) {
-    return restored.readSections(SECTION, State.class).stream()
-        .flatMap(section -> section.value().gaps().stream())
-        .toList();
+  private static State readState(RestoredState restored) {
+    List<State> states =
+        restored.readSections(SECTION, State.class).stream()
+            .map(RestoredState.Section::value)
+            .toList();
+    return new State(
+        states.stream().flatMap(state -> state.gaps().stream()).toList(),
+        states.stream().flatMap(state -> state.lostVersions().stream()).toList());
   }
 }

@@ -307,7 +307,7 @@ public final class TemporalJoinOperator implements Operator {
         long lookupTime = getLookupTime(current);
         Object version = versions.findValue(cursor.getKey(), lookupTime);
         if (missing.needsCheck(lookupTime, version)) {
-          missing.checkLookup(cursor.getKey(), lookupTime);
+          missing.checkLookup(cursor.getKey(), lookupTime, version);
         }
         function.joinRecord(valueCodec.readValue(cursor.getValue()), version, output);
       } else {

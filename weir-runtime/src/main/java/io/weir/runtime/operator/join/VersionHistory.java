@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,9 @@ final class VersionHistory {
   /** The size of the value that {@link RecentLookups} may refer to. */
   private long lookupBytes;
 
+  /** Has those of all versions, in ascending order. It is null until a call needs it. */
+  private int @Nullable [] origins;
+
   VersionHistory(StateKey view, VersionStorage storage) {
     byte[] keyBytes = Arrays.copyOfRange(view.array, view.offset, view.offset + view.length);
     this.key = new StateKey().wrapRange(view.hash, keyBytes, 0, keyBytes.length);
@@ -54,6 +59,9 @@ final class VersionHistory {
 
   /** Adds {@code version}. No later lookup is for a time below {@code minLookupTime}. */
   void addVersion(Version version, long minLookupTime) {
+    if (origins != null && !hasOrigin(version.origin)) {
+      origins = null;
+    }
     int index = findSegmentIndex(version.logTime);
     VersionSegment segment = getSegment(index);
     if (index == segmentCount - 1
@@ -143,11 +151,48 @@ final class VersionHistory {
     return storage.readPrunedPosition(key, origin);
   }
 
+  /** Returns the first version of {@code origin} after {@code time}. */
+  @Nullable Version findNextVersion(int origin, long time) {
+    for (int index = findSegmentIndex(time); index < segmentCount && hasOrigin(origin); index++) {
+      for (Version version : peekSegment(index).versions) {
+        if (version.origin == origin && version.logTime > time) {
+          return version;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Passes each version, with the one after it, to {@code visitor}. */
+  void visitVersions(BiConsumer<Version, @Nullable Version> visitor) {
+    Version previous = null;
+    for (int index = 0; index < segmentCount; index++) {
+      for (Version version : peekSegment(index).versions) {
+        if (previous != null) {
+          visitor.accept(previous, version);
+        }
+        previous = version;
+      }
+    }
+    if (previous != null) {
+      visitor.accept(previous, null);
+    }
+  }
+
+  private boolean hasOrigin(int origin) {
+    if (origins == null) {
+      var found = new TreeSet<Integer>();
+      visitVersions((version, _) -> found.add(version.origin));
+      origins = found.stream().mapToInt(Integer::intValue).toArray();
+    }
+    return Arrays.binarySearch(origins, origin) >= 0;
+  }
+
   /** Drops the versions that affect no lookup from {@code minTime} on. */
   void pruneVersions(long minTime) {
     int firstIndex = findSegmentIndex(minTime);
     VersionSegment first = getSegment(firstIndex);
-    List<Version> kept = first.selectVersionsFrom(minTime);
+    List<Version> kept = first.selectVersionsFrom(minTime, storage.keepsDeletions);
     if (storage.keepsPrunedPositions()) {
       writePrunedPositions(minTime, kept);
     }

@@ -63,10 +63,11 @@ final class VersionSegment {
   }
 
   /** Returns the versions that affect a lookup from {@code minTime} on. */
-  List<Version> selectVersionsFrom(long minTime) {
+  List<Version> selectVersionsFrom(long minTime, boolean keepsDeletion) {
     int start = Math.max(0, countVersionsThrough(minTime) - 1);
     // A deletion at minTime must still hide the versions at that time that arrive later.
-    if (start < versions.size()
+    if (!keepsDeletion
+        && start < versions.size()
         && versions.get(start).isDeletion()
         && versions.get(start).logTime < minTime) {
       start++;

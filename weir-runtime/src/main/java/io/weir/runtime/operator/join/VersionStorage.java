@@ -40,6 +40,9 @@ final class VersionStorage {
   private final DerivedKey derivedKey = new DerivedKey();
   private ByteWriter buffer = new ByteWriter();
 
+  /** True while a lookup must tell a deleted key from one whose versions the log has lost. */
+  boolean keepsDeletions;
+
   VersionStorage(KeyedStore store, boolean keepsPrunedPositions) {
     this(
         store,

@@ -15,8 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A temporal join's versions: keyed state behind a write-through cache of histories. */
@@ -61,6 +60,11 @@ final class VersionTable {
     this.cacheBudgetBytes = cacheBudgetBytes;
   }
 
+  /** Sets {@link VersionStorage#keepsDeletions}. */
+  void setKeepsDeletions(boolean keepsDeletions) {
+    storage.keepsDeletions = keepsDeletions;
+  }
+
   /** Applies {@link #findValue} to each of {@code keys}. */
   void findValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
     lookups.findValues(keys, times, results);
@@ -83,6 +87,11 @@ final class VersionTable {
     VersionHistory.Neighbors neighbors = history.findNeighbors(time);
     accountChange(history, previousBytes);
     return neighbors;
+  }
+
+  /** Returns the key's first version of {@code origin} after {@code time}. */
+  @Nullable Version findNextVersion(StateKey key, int origin, long time) {
+    return getHistory(key).findNextVersion(origin, time);
   }
 
   private @Nullable Object findInHistory(StateKey key, long time) {
@@ -152,7 +161,7 @@ final class VersionTable {
    * Prunes one key whose deletion is before {@code minLookupTime}. Returns false if none is left.
    */
   boolean pruneDeletedKey(long minLookupTime) {
-    if (!deletedKeys.hasDueKeys(minLookupTime)) {
+    if (!deletedKeys.hasDueKeys(minLookupTime) || storage.keepsDeletions) {
       return false;
     }
     StateKey key = deletedKeys.pollKey();
@@ -181,17 +190,9 @@ final class VersionTable {
     affected.forEach(key -> new VersionHistory(key, storage).applyResets(resets));
   }
 
-  /** Scans the table for a key whose history matches {@code filter}. */
-  @Nullable StateKey findKey(Predicate<VersionHistory> filter) {
-    var match = new AtomicReference<@Nullable StateKey>();
-    storage.visitKeys(
-        key -> {
-          var history = new VersionHistory(key, storage);
-          if (filter.test(history)) {
-            match.set(history.key);
-          }
-        });
-    return match.get();
+  /** Scans the table. */
+  void visitHistories(Consumer<VersionHistory> visitor) {
+    storage.visitKeys(key -> visitor.accept(new VersionHistory(key, storage)));
   }
 
   private VersionHistory loadHistory(StateKey key) {

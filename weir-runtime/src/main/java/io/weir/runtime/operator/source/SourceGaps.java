@@ -38,6 +38,7 @@ final class SourceGaps {
       long lastOffset,
       long endOffset,
       long intactOffset,
+      long uniqueEndOffset,
       long firstTime,
       long followingOffset,
       long lastTime,
@@ -202,6 +203,7 @@ final class SourceGaps {
             gap.firstOffset,
             gap.lastOffset,
             gap.intactOffset,
+            gap.uniqueEndOffset,
             Math.min(gap.firstTime, partition.logTime),
             lastTime,
             Math.max(lastTime, partition.logTime),
@@ -215,6 +217,7 @@ final class SourceGaps {
     long lastOffset = -1;
     long endOffset;
     long intactOffset;
+    long uniqueEndOffset;
     long firstTime = Times.END;
 
     /** That of the first record after {@link #lastOffset}, which gives {@link #lastTime}. */
@@ -230,6 +233,7 @@ final class SourceGaps {
       lastOffset = stored.lastOffset();
       endOffset = stored.endOffset();
       intactOffset = stored.intactOffset();
+      uniqueEndOffset = stored.uniqueEndOffset();
       firstTime = stored.firstTime();
       followingOffset = stored.followingOffset();
       lastTime = stored.lastTime();
@@ -246,6 +250,7 @@ final class SourceGaps {
       }
       endOffset = Math.max(endOffset, offsetBase + gaps.endOffset());
       intactOffset = offsetBase + gaps.intactOffset();
+      uniqueEndOffset = offsetBase + gaps.uniqueEndOffset();
     }
 
     void observePosition(SourcePartition partition, long nextOffset) {
@@ -271,6 +276,7 @@ final class SourceGaps {
           lastOffset,
           endOffset,
           intactOffset,
+          uniqueEndOffset,
           firstTime,
           followingOffset,
           lastTime,

@@ -10,12 +10,22 @@ Keeping a repetition gives an older row until the repetitions end. Dropping an e
 | a position with each version in the join | It has no limit. The position would have to pass the user's functions, the frames and the stored versions, and a deleted key would have to stay for ever. Not built. |
 | a position for each key in the source's checkpoint | A source has no keyed state, so each checkpoint would write the whole table's keys. |
 | each row's latest position among the recent offsets only | A restore changes no result, but a long repetition of a small table passes, although its rows fit. |
-| **the latest position of the recently changed rows, read from the recent offsets after a restore** | It drops only what the same row has superseded, and changes no format. A repetition always ends with the row's latest event, which passes, so whatever it forgets is corrected. |
+| **the latest position of the recently changed rows, read from the recent offsets after a restore** | It drops only what the same row has superseded, and changes no format. A repetition always ends with the row's latest event, which passes, so whatever it misses is corrected. |
 
 The other options were rejected by reasoning, without a measurement.
 
 The limit is 32,768 rows for a whole topic, and not for each partition, so that the memory is bounded and does not depend on the parallelism.
 An event is dropped only if its commit time is not later either, since positions go back in a restored database. A tombstone has no position, and is dropped after a dropped deletion.
+
+## Longer repetitions
+
+A source also keeps an upper bound of the positions that it has evicted. An event before that bound may be superseded, and no other is. For such an event, `ChangeScanner` takes the keys of the next 32,768 offsets, and reads the earlier changes of only those rows.
+The result is one bit for each offset, so the memory stays bounded. A repetition of `n` events costs `n / 32,768` reads of its span.
+
+A superseding change was written after the repeated event's commit, so the read starts at that commit time, less a minute for the clocks. If Kafka Connect's clock is further behind, some repetitions pass, and no change is lost.
+A rule by the timestamps alone was rejected: while the connector lags, each event would look like a repetition.
+
+After a restore, the bound comes from the same read. If the connector lags by more than the recent offsets, that read covers its whole lag, and the first event waits for it.
 
 ## Cost
 

@@ -18,6 +18,18 @@ Only the last option was built. The others fail on the cases that `MissingVersio
 
 So the join must have the later versions first, and the source holds its time at the gap until it has read to the end that the log had then. It reads that backlog without pauses, since the lookups wait for it.
 
+## The rule
+
+A lookup is unknown if a missing record can lie between its version and its time, and the log has a trace of that record's replacement. There are three traces:
+
+| trace | why |
+| --- | --- |
+| The key has a later version before the partition's first repeated Kafka key. | It is the first of its Kafka key, [whatever the join's key is](bugs/other-compaction-key-hides-version.md). |
+| The log has lost the lookup's version. | Its replacement [need not reach the join](bugs/dropped-replacement-hides-version.md). |
+| The lookup has no version that is known to have survived, and lies between the gaps or before a later version. | The replacement can be an expired tombstone, or a running cleaner can have [passed the repeated key](bugs/new-key-stops-replay.md). |
+
+Only lookups fail. The first version also failed the job when it found a lost version, which [stopped jobs that never looked it up](bugs/filtered-version-stops-resumption.md).
+
 ## How the joins learn of a gap
 
 | option | result |
@@ -30,16 +42,16 @@ Sources and joins store their gaps in sections of their own, which release 0.4.0
 ## Retention
 
 At a submission, a log that starts above offset 0 has a gap like any other. A key whose only version has expired looks like one that never had any, so a later lookup finds none, as the manual says.
-A rewind would replace right rows by such ones, so after it every lookup without a version stops.
+A rewind would replace right rows by such ones, so after it every lookup without a version stops. A join keeps its deletions while it has a gap, since a pruned one equals a lost version. After such a rewind, that is for good.
 
 ## Limits
 
-A replacement that a filter drops or the source rejects leaves no later version. The join [finds it by the offset of its own version](bugs/dropped-replacement-hides-version.md), and [not if it has none](bugs/unread-key-lacks-version.md). Only the next version is examined, so a key's versions must not alternate between partitions.
+A replacement that a filter drops or the source rejects leaves no later version. The join [finds it by the offset of its own version](bugs/dropped-replacement-hides-version.md), and [not if it has none](bugs/unread-key-lacks-version.md).
 The results of windows over a compacted topic are not checked.
 
 ## Cost
 
-Without a gap, each lookup has one more comparison, and each fetched batch of versions one more check of its header.
+Without a gap, each lookup has two more comparisons, and each fetched batch of versions one more check of its header.
 
 `benchmarks/grid efficiency --readings 10000000 --cluster '--workers 1 --threads 2'` ran alternately on 4 cores of a shared machine. Only its cold drain was measured, and commit 68a666c1 also has other changes.
 

@@ -6,9 +6,11 @@
 
 **Cause.** Debezium writes each event at least once, and a repetition has a new Kafka timestamp. Each took effect as a new version.
 
-**Fix.** `RepeatedChangeFilter` drops an event whose row has had a later change. It stays open for a repetition that follows that change by more than 32,768 other rows, divided by the number of partitions, or by that many offsets and a restart of the job. [The design](../debezium-repeats.md) has the options that would close it, and why they were not taken.
-It also stays open for changes of one row that share a binlog position, or have none: [ordering them by `row` lost real changes](debezium-drops-compressed-change.md).
+**Fix.** `RepeatedChangeFilter` drops an event whose row has had a later change. It knows the recently changed rows, and [reads the log](../debezium-repeats.md#longer-repetitions) for an event that precedes a change which it has evicted.
 
-**Test.** `RepeatedChangeTest` draws repetitions and restores. `RecentChangesTest` has an expected failure for each open case.
+**Test.** `RepeatedChangeTest` draws repetitions and restores, also of 80,000 rows.
+
+**No fix is possible from the events** for changes of one row that share a binlog position, or have none. Three statements of one compressed transaction that set a price to 10, 20 and 10 have the same `source` as two, of which the first is repeated.
+[Ordering them by `row` lost real changes](debezium-drops-compressed-change.md). `RecentChangesTest` has that expected failure.
 
 **Cost.** See [the design](../debezium-repeats.md#cost).

@@ -6,11 +6,11 @@
 
 **Cause.** After the gaps, a lookup failed only if the join had a later version of its key. The comparison of keys needed a key decoder, and found the key in the log.
 
-**Fix.** The source reports the offsets that the log still has, instead of its keys. A join fails if the last version of a key is not among them.
+**Fix.** The source reports the offsets that the log still has, instead of its keys. A join fails the lookups of a version that is not among them.
 
 **Test.** `MissingVersionsTest.publishesNoRowWithAVersionWhoseReplacementWasFiltered`, where 6 of 6 seeds fail without the comparison.
 
-**Cost.** A source without a key decoder also reads up to 64 MiB of a partition again at a gap after a restart. The log does not say which record has replaced a version,
-so a job also stops at a gap if it had filtered or rejected the replacement before that gap. Write a valid record of that key, or accept the gap.
+**Cost.** A source without a key decoder also reads a partition again at a gap after a restart. The log does not say which record has replaced a version,
+so a lookup [also stops](filtered-version-stops-resumption.md) if the job had filtered or rejected the replacement before that gap.
 
 **Open.** The comparison has [limits](../../docs/internals/kafka.md#gaps), beyond which the result is still wrong. `GapDetectorTest` shows that of the size as an expected failure.

@@ -6,7 +6,11 @@
 
 **Cause.** That tariff may have replaced a record in the gap, since Kafka does not say how far its cleaner has read.
 
-**Why it is open.** The present `min.compaction.lag.ms` would bound the replacements. But the error advises raising it, and Kafka keeps no history of a setting, so a rewind after that advice would publish wrong rows silently.
+**No fix is possible from the log.** Take a second history, in which the removed record was that meter's, compaction ran without a lag, and `min.compaction.lag.ms` was raised afterwards, as the error advises.
+Kafka keeps no history of a setting and no key of a removed record, so its responses are equal. There the reading has a lost tariff, so the job must stop in both.
+
+**Rejected.** [The first repeated key](other-compaction-key-hides-version.md) would bound the replacements in a table that changes often, but not here, where no key repeats before the tariff.
+It is also no proof: while a cleaning runs, the gap's segment is replaced before those with the repeated key. So it only adds stops, and lifts none.
 
 **Repair.** `--allow-partial-results=JOIN:versions` gives the exact result if the setting has always covered the replay.
 

@@ -6,9 +6,14 @@
 
 **Cause.** A record that has survived a cleaning proves only that no later record of its Kafka key is missing. The check takes that for the join's key.
 
-**Why it is open.** Without a key decoder, Weir cannot compare the two keys. Distrusting all such sources would stop the manual's pricing job in every replay across a change of a tariff.
-Two Kafka keys with one join key would reveal some cases, but not a contract that has moved to another meter, whose remaining records equal those of a topic with the join's key.
+**Fix.** The source reads the partition's keys up to the first repeated one, which the cleaner cannot have reached. Each earlier record may have replaced a missing one, so [the lookups of its key before it fail](../missing-versions.md#the-rule).
+In a topic with the join's key, a version that follows a surviving one is itself a repeated key, so nothing more stops there. The join also examines a key's next version in each partition, and not only the next one.
 
-**Avoid it** by giving a compacted topic the join's key.
+**Test.** `MissingVersionsTest.publishesNoRowWithALostVersionOfRandomCompactionKeys`, and `GapDetectorTest`.
 
-**Test.** An expected failure in `MissingVersionsTest`.
+**Cost.** At a gap, one more read of the compacted part of the partition, which blocks the other partitions of its task.
+
+**No fix is possible from the log** if the contract has moved to another meter. Its remaining record then equals that of a contract which always had that meter, and in that history the first meter's tariff is right.
+A rule for both would stop each replay over each compacted topic, up to its last compaction. `MissingVersionsTest` has that expected failure.
+
+**Also open.** The scan takes a repeated key for the cleaner's end although a cleaning that is still running can be further. It also ends once the hashes fill the task's buffer memory. Several passes would lift that limit, but read the whole partition once for each.

@@ -23,8 +23,8 @@ That detected the expired tombstone. But it also stopped a job after a short sto
 A second read must therefore compare keys: the job may continue only if the log still has each key that it has read and not deleted. The log also gains keys, so this is a subset test, and no digest of a bounded size decides it.
 A checkpoint's identity cannot hold a table's keys, but the join's state has them.
 
-**Fix.** After a gap, the source sends the offsets that the log still has to the joins [with the gap](../missing-versions.md). A join scans its table once, and fails if the log lacks the last version of a live key.
+**Fix.** After a gap, the source sends the offsets that the log still has to the joins [with the gap](../missing-versions.md). A join scans its table once, and fails each lookup of a version that the log lacks.
 `MissingVersionsTest` and `GapDetectorTest` test that. Offsets, unlike keys, also reveal [a filtered replacement](dropped-replacement-hides-version.md).
 
-**Open.** The read blocks the fetch thread, and the offsets travel in one message, so it ends at 64 MiB, at the partition's share of 262,144 ranges, or at the task's buffer memory. For a larger table,
+**Open.** The read has no limit of bytes, and blocks the fetch thread. The offsets travel in one message, so only the latest ranges are compared that fit the partition's share of 262,144 and the task's buffer memory. For the older versions of a more fragmented table,
 a setting that is not lowered and raised unobserved remains [an assumption](../../docs/guarantees.md#assumptions). `GapDetectorTest` shows that as an expected failure.

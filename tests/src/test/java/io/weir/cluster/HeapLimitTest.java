@@ -93,10 +93,6 @@ final class HeapLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "late-marker-recording-exhausts-heap",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
   void survivesALateMarkerOnABusyChannel() throws Exception {
     writeRows("input/0.csv", 100_000, _ -> new Row(1, 0, 1, 100, 500));
     writeRows("versions/0.csv", 1, _ -> new Row(0, 0, 0, 0, 0));

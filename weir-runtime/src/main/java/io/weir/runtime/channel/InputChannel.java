@@ -24,6 +24,7 @@ public final class InputChannel {
   private final FrameQueue queue;
   private final FrameQueue fragments;
   private final FrameSequenceCheck sequenceCheck;
+  private final RecordingBudget recordingBudget;
   private int framesBeforeMarker = NO_MARKER;
   private @Nullable List<Blob> recordedFrames;
   private byte @Nullable [] openFrame;
@@ -35,7 +36,9 @@ public final class InputChannel {
   private long time = Times.UNKNOWN;
   private Frontier frontier = new Frontier();
 
-  public InputChannel(ChannelContext context, CreditWindow window) {
+  public InputChannel(
+      ChannelContext context, CreditWindow window, RecordingBudget recordingBudget) {
+    this.recordingBudget = recordingBudget;
     this.context = context;
     this.share = window.new Share();
     this.credit = new CreditAccount(context);
@@ -59,6 +62,7 @@ public final class InputChannel {
     queue.addLast(frame);
     if (recordedFrames != null) {
       recordedFrames.add(frame.retainBlob(context.storage()));
+      recordingBudget.addFrame(recordedFrames.getLast());
     }
   }
 
@@ -107,12 +111,14 @@ public final class InputChannel {
 
   /**
    * Points {@code cursor} at the unprocessed records of the first frame. Returns false if no whole
-   * frame is available.
+   * frame is available, or the channel pauses until its marker.
    */
   public boolean openRecords(RecordCursor cursor) {
     while (openFrame == null) {
       byte[] frame =
-          queue.isEmpty() || isAligned()
+          queue.isEmpty()
+                  || isAligned()
+                  || (recordedFrames != null && recordingBudget.isExhausted())
               ? null
               : LogReferences.resolveFirstFrame(context, queue, share.getWindowBytes());
       if (frame == null) {

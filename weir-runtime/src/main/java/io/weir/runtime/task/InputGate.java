@@ -7,6 +7,7 @@ import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.channel.CreditWindow;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.InputChannel;
+import io.weir.runtime.channel.RecordingBudget;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StreamProperties;
@@ -49,6 +50,7 @@ final class InputGate {
   private final List<PortTime> portTimes = List.of(new PortTime(), new PortTime());
   private final ArrayDeque<ReadyChannel> readyChannels = new ArrayDeque<>();
   private final CreditWindow window;
+  private final RecordingBudget recordingBudget;
   private final RecordCursor cursor;
   private final List<InputChannel> stampedChannels = new ArrayList<>();
 
@@ -84,6 +86,7 @@ final class InputGate {
     restoredRate = StoredInputRate.restoreRate(setup.context().restored());
     window.openReserve(restoredRate.limitReserveBytes(setup.reserveBytes()));
     watermarks = StoredWatermarks.restoreWatermarks(setup);
+    recordingBudget = new RecordingBudget(setup.channelMemoryBytes());
     cursor = new RecordCursor(setup.context().record());
     for (int index : edgeIndexes) {
       List<InputChannel> edgeChannels =
@@ -93,7 +96,8 @@ final class InputGate {
                       new InputChannel(
                           setup.createChannelContext(
                               index, sourceTask, setup.context().getTaskIndex()),
-                          window))
+                          window,
+                          recordingBudget))
               .toList();
       var edge =
           new Edge(
@@ -155,6 +159,7 @@ final class InputGate {
 
   void resetMarkers() {
     markerCount = 0;
+    recordingBudget.resetBudget();
   }
 
   /** Passes some records of one channel to {@code operator}. {@code limit} applies to port 0. */

@@ -213,7 +213,11 @@ final class ChannelRestoreTest {
     attempt++;
     output = new OutputChannel(createContext(sentFrames), 4096);
     output.restoreState(new ChannelState(unsent.stream().map(storage::createBlob).toList(), 0));
-    input = new InputChannel(createContext(grants), new CreditWindow(() -> windowBytes, 1, false));
+    input =
+        new InputChannel(
+            createContext(grants),
+            new CreditWindow(() -> windowBytes, 1, false),
+            new RecordingBudget(() -> windowBytes));
     if (!received.isEmpty()) {
       input.restoreState(
           new ChannelState(received.stream().map(storage::createBlob).toList(), position));

@@ -12,7 +12,7 @@ list_coordinators() {
 }
 
 start_node() {
-  local role_options=()
+  local role_options=(${option[coordinator]})
   [[ $1 != worker-* ]] || role_options=(--listen "$host:$((7411 + (${1#worker-} - 1) % ${option[worker-count]}))" ${option[worker]})
   start_process "$1$group_suffix" "$weir" "${1%-*}" run "${cluster[@]}" --allow-plaintext --store "$(format_store_uri "$host")" --id "$1" \
     --data-directory "$directory/engine/$1$group_suffix" ${zone:+--zone "$zone"} "${role_options[@]}"

@@ -55,6 +55,26 @@ measure_threads() {
 
 sample_machine() { exec python3 "$script_directory/sample_machine.py" "$directory/pids"; }
 
+# The first writer's clock is the reference.
+serve_clock() { exec python3 "$script_directory/sample_clock.py" serve "$host"; }
+sample_clock() { exec python3 "$script_directory/sample_clock.py" query "${option[writers]%%,*}"; }
+
+# Puts this writer's samples into the filer, for the machine of the alert region.
+upload_alert_samples() {
+  cat "$logs/clock.log" "$directory/alert-samples.csv" | send_request -F file=@- "http://$filer/alert-samples/$run_name/$host.csv" >/dev/null
+}
+
+# Writes alert-path.csv if the alert region has run on this machine.
+reduce_alert_path() {
+  local name
+  grep -qs 'LogTimeTrace' "$logs"/worker-*.log || return 0
+  mkdir -p "$directory/engine"
+  for name in ${option[writers]//,/ }; do
+    send_request --retry 30 -o "$directory/engine/$name.csv" "http://$filer/alert-samples/$run_name/$name.csv" || true
+  done
+  "$script_directory/alert-path" reduce "$logs" "$directory"/engine/*.csv >"$logs/alert-path.csv"
+}
+
 # Starts the process $1 with this machine's part, as a host of role $2, of the gridcheck command in the other arguments.
 start_live_part() {
   start_process "$1" "$gridcheck" "$3" "${load_options[@]}" --start-ms "${load_start_time}000" --duration "${option[duration]}" \
@@ -88,7 +108,7 @@ verify_output() {
 
 stop_run() {
   local name
-  for name in fault trim status pin machine threads peers worker coordinator floor jet launcher writer reader; do kill_processes "$name"; done
+  for name in fault trim status pin machine clock threads peers worker coordinator floor jet launcher writer reader; do kill_processes "$name"; done
   rm -rf "$directory/engine"
 }
 
@@ -148,10 +168,15 @@ start_load() {
   echo "$((load_start_time + option[warmup])) $((load_start_time + option[duration])) ${option[rate]}" >"$logs/interval.txt"
   if is_first writers; then echo "the load starts at epoch second $load_start_time"; fi
   start_process machine sample_machine
+  if is_first writers; then start_process clock-server serve_clock; fi
+  if has_role workers || has_role writers; then start_process clock sample_clock; fi
   if has_role workers; then start_process threads measure_threads; fi
   if has_role workers && has_zones; then start_process peers measure_peers; fi
   if [[ ${option[engine]} == floor ]] && has_role workers; then start_live_part floor workers floor; fi
-  if has_role writers; then start_live_part writer writers live-part --warmup "${option[warmup]}" --timeline "$logs/timeline.csv" ${option[load]}; fi
+  if has_role writers; then
+    start_live_part writer writers live-part --warmup "${option[warmup]}" --timeline "$logs/timeline.csv" \
+      --alert-samples "$directory/alert-samples.csv" ${option[load]}
+  fi
   if has_role readers; then start_live_part reader readers live-part --warmup "${option[warmup]}" --windows ${option[load]}; fi
   if [[ -n ${option[retention]} ]] && is_first readers; then start_process trim trim_readings; fi
   for fault in ${option[faults]}; do start_process "fault-$fault" inject_fault "$fault"; done
@@ -175,10 +200,12 @@ run_measurement() {
   sleep_until_offset $((option[duration] + option[timeout]))
   # The report lists their errors.
   for role in writer reader; do [[ ! -e $directory/pids/$role ]] || wait "$(<"$directory/pids/$role")" || true; done
+  if has_role writers; then upload_alert_samples || true; fi
   wait_for_barrier idle
   stop_run
   if [[ ${option[engine]} == weir ]]; then
     if has_role workers; then summarize_store_reads >"$logs/store-reads.txt"; fi
+    if has_role workers; then reduce_alert_path 2>"$logs/alert-path.log" || true; fi
     if is_first volumes; then clear_store; fi
   fi
   if [[ ${option[engine]} != floor ]]; then verify_output; fi

@@ -1,45 +1,61 @@
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Forwards TCP connections on loopback, and delays each direction by half a round trip without
  * limiting its bandwidth.
  *
- * <p>Arguments: ROUND_TRIP_MILLIS PORT:SERVER_PORT...
+ * <p>Arguments: ROUND_TRIP_MILLIS[:P99_MILLIS] ROUTE... A route is PORT:SERVER_PORT, or
+ * HOST:SERVER_HOST:PORT. With P99_MILLIS, twice the delay is lognormal, with that median and
+ * that 99th percentile.
  */
 public final class RoundTripProxy {
   private static final int MAX_QUEUED_SEGMENTS = 256;
+  private static final double P99_STANDARD_DEVIATIONS = 2.326;
 
   /** An empty segment ends the stream. */
   private record Segment(long dueNanos, byte[] bytes) {}
 
-  private final long delayNanos;
+  private final double medianNanos;
+  private final double sigma;
 
-  private RoundTripProxy(double roundTripMillis) {
-    delayNanos = (long) (roundTripMillis * 1e6 / 2);
+  private RoundTripProxy(double roundTripMillis, double p99Millis) {
+    medianNanos = roundTripMillis * 1e6 / 2;
+    sigma = p99Millis > roundTripMillis ? Math.log(p99Millis / roundTripMillis) / P99_STANDARD_DEVIATIONS : 0;
   }
 
   public static void main(String[] arguments) throws IOException {
-    var proxy = new RoundTripProxy(Double.parseDouble(arguments[0]));
+    double[] millis = Arrays.stream(arguments[0].split(":")).mapToDouble(Double::parseDouble).toArray();
+    var proxy = new RoundTripProxy(millis[0], millis[millis.length - 1]);
     for (String route : Arrays.copyOfRange(arguments, 1, arguments.length)) {
-      int[] ports = Arrays.stream(route.split(":")).mapToInt(Integer::parseInt).toArray();
-      var listener = new ServerSocket(ports[0], 4096, InetAddress.getLoopbackAddress());
-      Thread.ofPlatform().start(() -> proxy.acceptConnections(listener, ports[1]));
+      InetSocketAddress address = parseAddress(route, 0);
+      var listener = new ServerSocket(address.getPort(), 4096, address.getAddress());
+      Thread.ofPlatform().start(() -> proxy.acceptConnections(listener, parseAddress(route, 1)));
     }
   }
 
-  private void acceptConnections(ServerSocket listener, int serverPort) {
+  /** Returns the proxy's address for {@code index} 0, and the server's for 1. */
+  private static InetSocketAddress parseAddress(String route, int index) {
+    String[] fields = route.split(":");
+    return fields.length == 2
+        ? new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(fields[index]))
+        : new InetSocketAddress(fields[index], Integer.parseInt(fields[2]));
+  }
+
+  private void acceptConnections(ServerSocket listener, InetSocketAddress serverAddress) {
     while (true) {
       try {
         Socket client = listener.accept();
         try {
-          var server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
+          var server = new Socket(serverAddress.getAddress(), serverAddress.getPort());
           startCopy(client, server);
           startCopy(server, client);
         } catch (IOException _) {
@@ -61,6 +77,7 @@ public final class RoundTripProxy {
     var buffer = new byte[256 * 1024];
     try {
       for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
+        long delayNanos = (long) (medianNanos * Math.exp(sigma * ThreadLocalRandom.current().nextGaussian()));
         segments.put(new Segment(System.nanoTime() + delayNanos, Arrays.copyOf(buffer, length)));
       }
     } catch (IOException | InterruptedException _) {

@@ -1,5 +1,6 @@
 package gridcheck.cli;
 
+import gridcheck.delay.AlertSampler;
 import gridcheck.delay.DelayRecorder;
 import gridcheck.delay.IntegerField;
 import gridcheck.job.Topic;
@@ -10,6 +11,7 @@ import gridcheck.load.LoadWriter;
 import gridcheck.load.PrefetchingWorkload;
 import gridcheck.load.WallClock;
 import gridcheck.workload.WorkloadContext;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,6 +31,9 @@ final class LivePartCommand implements Callable<Integer> {
   @Option(names = "--windows", description = "Write nothing, and measure the part's windows.")
   private boolean windows;
 
+  @Option(names = "--alert-samples", description = "CSV file for the events of sampled alerts.")
+  private Path sampleFile;
+
   @Mixin private LiveOptions liveOptions;
 
   @Mixin private LoadOptions loadOptions;
@@ -44,19 +49,23 @@ final class LivePartCommand implements Callable<Integer> {
     var recorder = liveOptions.createRecorder(workload, context);
     try (Cluster cluster = clusterOptions.connectCluster()) {
       cluster.selectPart(part, Topic.READINGS, Topic.FEEDER_EVENTS, Topic.WINDOWS);
+      var sampler = new AlertSampler(recorder, cluster.getTopicName(Topic.FEEDER_EVENTS));
       try (TopicReader reader =
           windows
               ? followWindows(cluster, context, recorder)
-              : followAlerts(cluster, part, recorder)) {
+              : followAlerts(cluster, part, recorder, sampler)) {
         if (!windows) {
           long threadCount =
               Math.ceilDiv(context.rate(), READINGS_PER_SECOND_PER_THREAD * part.count());
           var settings = loadOptions.createSettings(true, threadCount, liveOptions.lingerMs);
           LoadWriter.writeWorkload(
-              cluster, new PrefetchingWorkload(workload), context, settings, recorder);
+              cluster, new PrefetchingWorkload(workload), context, settings, sampler);
         }
         WallClock.sleepUntil(partOptions.getExitMs());
         reader.rethrowFailure();
+      }
+      if (sampleFile != null) {
+        sampler.writeRows(sampleFile);
       }
     }
     liveOptions.writeTimeline(recorder);
@@ -67,19 +76,20 @@ final class LivePartCommand implements Callable<Integer> {
   }
 
   /** A part measures only its own readings' alerts, so one clock gives both ends of each delay. */
-  private TopicReader followAlerts(Cluster cluster, Part part, DelayRecorder recorder) {
+  private TopicReader followAlerts(
+      Cluster cluster, Part part, DelayRecorder recorder, AlertSampler sampler) {
     return TopicReader.followTopic(
         cluster,
         Topic.ALERTS,
         1,
         (_, records) -> {
-          List<byte[]> values =
+          List<ConsumerRecord<byte[], byte[]>> selected =
               records.stream()
-                  .map(ConsumerRecord::value)
-                  .filter(value -> part.containsIndex(PARTITION.extractValue(value)))
+                  .filter(record -> part.containsIndex(PARTITION.extractValue(record.value())))
                   .toList();
-          recorder.recordAlerts(values);
-          receivedCount.add(values.size());
+          recorder.recordAlerts(selected.stream().map(ConsumerRecord::value).toList());
+          sampler.recordAlerts(selected);
+          receivedCount.add(selected.size());
         });
   }
 

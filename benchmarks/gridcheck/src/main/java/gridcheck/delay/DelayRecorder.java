@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Measures the delays of a paced run. Every delay starts at a scheduled time, never at an actual
@@ -73,7 +74,7 @@ public final class DelayRecorder implements SendListener {
   }
 
   @Override
-  public void onAcknowledgment(long sendTimeMs) {
+  public void onAcknowledgment(TopicPartition partition, long sendTimeMs) {
     long delayMicros = epochMicrosClock.getAsLong() - sendTimeMs * 1000;
     timeline.recordAcknowledgment(sendTimeMs, delayMicros);
     if (isMeasured(sendTimeMs)) {

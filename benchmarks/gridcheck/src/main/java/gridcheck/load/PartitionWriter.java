@@ -11,7 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Writes one partition's schedule to Kafka in order, also across a change of producer. */
 final class PartitionWriter {
-  private final String topic;
+  private final TopicPartition target;
   private final Integer partition;
   private final PartitionSchedule schedule;
   private final ProducerPool producers;
@@ -28,7 +28,7 @@ final class PartitionWriter {
       PartitionSchedule schedule,
       ProducerPool producers,
       SendListener listener) {
-    this.topic = target.topic();
+    this.target = target;
     this.partition = target.partition();
     this.schedule = schedule;
     this.producers = producers;
@@ -57,7 +57,8 @@ final class PartitionWriter {
       }
     }
     producer.send(
-        new ProducerRecord<>(topic, partition, record.timestampMs(), record.key(), record.value()),
+        new ProducerRecord<>(
+            target.topic(), partition, record.timestampMs(), record.key(), record.value()),
         selectCallback(record.sendTimeMs()));
   }
 
@@ -104,7 +105,7 @@ final class PartitionWriter {
     lastSendTimeMs = sendTimeMs;
     return (metadata, exception) -> {
       producers.onCompletion(metadata, exception);
-      listener.onAcknowledgment(sendTimeMs);
+      listener.onAcknowledgment(target, sendTimeMs);
     };
   }
 }

@@ -1,5 +1,7 @@
 package gridcheck.load;
 
+import org.apache.kafka.common.TopicPartition;
+
 /** Observes the writers. It is called from several threads. */
 public interface SendListener {
   SendListener NONE = new SendListener() {};
@@ -14,7 +16,7 @@ public interface SendListener {
   default void onSend(long sendTimeMs) {}
 
   /** Called on the broker's acknowledgment of a partition's first record for {@code sendTimeMs}. */
-  default void onAcknowledgment(long sendTimeMs) {}
+  default void onAcknowledgment(TopicPartition partition, long sendTimeMs) {}
 
   /** Returns a listener that passes on only {@link #onLogTimeAdvance}. */
   default SendListener withoutDelays() {

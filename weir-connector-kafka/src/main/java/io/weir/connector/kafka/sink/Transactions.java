@@ -65,6 +65,7 @@ final class Transactions {
   private final ProgressLog progressLog;
   private final OutputOffsets outputOffsets;
   private final TransactionLinger linger;
+  private final TransactionTrace trace;
   private final int timeoutMillis;
   private final long maxUnreplicatedBytes;
   private final Map<TopicPartition, Node> leaders;
@@ -107,6 +108,7 @@ final class Transactions {
     this.progressLog = progressLog;
     this.outputOffsets = outputOffsets;
     this.linger = linger;
+    this.trace = new TransactionTrace(progressLog.getPartition());
     this.timeoutMillis = timeoutMillis;
     this.maxUnreplicatedBytes = MAX_UNREPLICATED_BYTES / shardsPerPartition;
     this.leaders = leaders;
@@ -187,6 +189,7 @@ final class Transactions {
     batches.keySet().forEach(this::getLeader);
     TransactionalProducer producer = producers.getFirst();
     pollUntil(() -> producer.tryRegisterPartitions(batches.keySet()));
+    trace.recordWrite();
     continuedPartitions.removeAll(batches.keySet());
     continuedPartitions.addAll(continued);
     var requests = new HashMap<Node, List<WriteRequest>>();
@@ -247,6 +250,7 @@ final class Transactions {
           "the last batches of " + continuedPartitions + " may not be replicated");
     }
     awaitWrites();
+    trace.recordCommitStart(outputOffsets.getMinOffsets());
     Collections.rotate(producers, -1);
     committingPartitions = Set.copyOf(writtenPartitions);
     writtenPartitions.clear();
@@ -259,6 +263,7 @@ final class Transactions {
     pollUntil(() -> producer.tryEndTransaction(true) || interrupted.isSatisfied());
     boolean committed = producer.tryEndTransaction(true);
     if (committed) {
+      trace.recordCommit();
       predictedPartitions.addAll(committingPartitions);
       committingPartitions = Set.of();
     }
@@ -288,6 +293,7 @@ final class Transactions {
 
   void abortTransactions() throws IOException {
     awaitWrites();
+    trace.recordAbort();
     writtenPartitions.clear();
     continuedPartitions.clear();
     abortPredictedTransactions();
@@ -328,6 +334,7 @@ final class Transactions {
             producers.getFirst().getTransactionalId(), request.batches, request.replicated),
         response -> {
           pendingWriteCount--;
+          trace.recordAcknowledgment();
           checkWrites(response, request.batches);
         });
   }

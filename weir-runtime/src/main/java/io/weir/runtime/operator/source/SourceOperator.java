@@ -52,6 +52,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
   private final BacklogAlignment alignment;
   private final RecordDeferral deferral;
   private final SourceGaps gaps;
+  private final @Nullable LogTimeTrace trace;
   private final int parallelism;
   private final boolean feedsVersions;
   private final boolean readsInput;
@@ -100,6 +101,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     this.alignsPartitions = setup.rules().alignment().alignsPartitions();
     this.feedsVersions = setup.rules().feedsVersions();
     this.gaps = new SourceGaps(context, feedsVersions, this::getPartition);
+    this.trace = LogTimeTrace.createIfEnabled(context, feedsVersions);
     Supplier<SourceReader<Object>> readerFactory = () -> createReader(read);
     this.shared =
         context.isSharedSource() ? new SharedSource(context, readerFactory, partitions) : null;
@@ -185,6 +187,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
           hasBypass || context.signals().isDraining() || (shared != null && shared.hasLimits());
       deferral.startPoll(
           fusedOperator.getReleasedTime(), requested ? 0 : fusedOperator.getWaitingBytes());
+    }
+    if (trace != null && fusedOperator != null) {
+      trace.recordRelease(fusedOperator.getReleasedTime());
     }
     emitter.startPoll();
     boolean hasMore;
@@ -347,6 +352,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       context.wakeUp().run();
     }
     deferral.handleSnapshot();
+    if (trace != null) {
+      trace.recordSnapshot(snapshot.getCheckpointId());
+    }
     storedJumps.writeRuns(partitions, snapshot);
     emitter.spilled.writeSnapshot(snapshot);
     floor.writeSnapshot(snapshot);
@@ -554,6 +562,9 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
     if (fusedOperator != null) {
       // Also empties the join's batch, which no snapshot contains.
       fusedOperator.advanceTime(0, time);
+    }
+    if (trace != null) {
+      trace.recordPartitions(partitions);
     }
   }
 

@@ -17,9 +17,9 @@ final class WideCloseTest {
   private static final Shape SHAPE =
       Boolean.getBoolean("weir.fullShape") ? Shape.FULL : Shape.SMALL;
   private static final int CLOSE_COUNT = 2;
-  private static final int MAX_CHECKPOINT_COUNT = 3;
-  private static final int MAX_IDLE_MILLIS = 600;
-  private static final int MAX_PUBLICATION_MILLIS = 2500;
+  private static final int MAX_CHECKPOINT_COUNT = 1;
+  private static final int MAX_IDLE_MILLIS = 100;
+  private static final int MAX_PUBLICATION_MILLIS = 2000;
 
   @TempDir Path directory;
 

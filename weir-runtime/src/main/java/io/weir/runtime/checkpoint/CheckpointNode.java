@@ -14,6 +14,7 @@ import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.operator.source.SharedSource;
+import io.weir.runtime.pacing.Urgency;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.LogProgress;
 import java.util.ArrayList;
@@ -87,6 +88,7 @@ public final class CheckpointNode {
   private long triggerNanos;
   private long confirmedId;
   private long requestedAfterId;
+  private Urgency requestedUrgency = Urgency.NONE;
 
   public CheckpointNode(CheckpointContext context, LocalTasks tasks, Peers peers) {
     this.context = context;
@@ -125,14 +127,15 @@ public final class CheckpointNode {
   }
 
   /**
-   * Requests the checkpoint after {@code checkpointId}, once for this subtree. While that one is in
-   * progress here, the request is part of its confirmation.
+   * Requests the checkpoint after {@code checkpointId}, once for this subtree and each urgency.
+   * While that one is in progress here, the request is part of its confirmation.
    */
-  public void requestCheckpoint(long checkpointId) {
-    if (checkpointId > requestedAfterId) {
+  public void requestCheckpoint(long checkpointId, Urgency urgency) {
+    if (checkpointId >= requestedAfterId && urgency.exceeds(getUrgencyAfter(checkpointId))) {
       requestedAfterId = checkpointId;
+      requestedUrgency = urgency;
       if (checkpointId == confirmedId) {
-        sendUpward(new TreeMessage.Request(checkpointId));
+        sendUpward(new TreeMessage.Request(checkpointId, urgency));
       }
     }
   }
@@ -163,7 +166,8 @@ public final class CheckpointNode {
         tasks.limitAlignment(limit.marker());
       }
       case TreeMessage.Durable durable -> countDurable(durable);
-      case TreeMessage.Request request -> requestCheckpoint(request.checkpointId());
+      case TreeMessage.Request request ->
+          requestCheckpoint(request.checkpointId(), request.urgency());
       case TreeMessage.CaughtUp caughtUp -> reportCaughtUp(caughtUp.checkpointId());
       case TreeMessage.Commit commit -> {
         sendMessage(children, message);
@@ -214,7 +218,7 @@ public final class CheckpointNode {
               new TreeMessage.Durable(
                   checkpointId,
                   CheckpointSummary.describeWrite(sizeBytes, snapshotNanos, writeNanos),
-                  false,
+                  Urgency.NONE,
                   List.of(),
                   writer.getLogProgress()));
         });
@@ -225,16 +229,14 @@ public final class CheckpointNode {
     summary = summary.mergeWith(durable.summary());
     positions.addAll(durable.positions());
     logProgress = logProgress.mergeWith(durable.logProgress());
-    if (durable.requested()) {
-      requestCheckpoint(durable.checkpointId());
-    }
+    requestCheckpoint(durable.checkpointId(), durable.urgency());
     if (++durableCount > children.size()) {
       confirmedId = durable.checkpointId();
       var merged =
           new TreeMessage.Durable(
               confirmedId,
               summary,
-              requestedAfterId == confirmedId,
+              getUrgencyAfter(confirmedId),
               List.copyOf(positions),
               logProgress);
       logProgress = LogProgress.NONE;
@@ -244,6 +246,10 @@ public final class CheckpointNode {
       triggerNanos = 0;
       sendUpward(merged);
     }
+  }
+
+  private Urgency getUrgencyAfter(long checkpointId) {
+    return checkpointId == requestedAfterId ? requestedUrgency : Urgency.NONE;
   }
 
   /** Counts one local task or one child's subtree. */

@@ -11,8 +11,10 @@ import io.weir.protocol.job.StoreReference;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.pacing.ByteBudget;
+import io.weir.runtime.pacing.CloseRule;
 import io.weir.runtime.pacing.IntervalRule;
 import io.weir.runtime.pacing.Transfer;
+import io.weir.runtime.pacing.Urgency;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,7 +34,7 @@ public final class CheckpointRoot {
   private static final long HALT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private enum State {
-    /** The next checkpoint starts at the end of the longest interval. */
+    /** The next checkpoint starts at the end of the longest interval, or with a close. */
     IDLE,
     /** The next checkpoint starts at the end of the shortest interval. */
     REQUESTED,
@@ -60,6 +62,7 @@ public final class CheckpointRoot {
   private final CheckpointContext context;
   private final Consumer<TreeMessage> tree;
   private final IntervalRule intervalRule;
+  private final CloseRule closeRule = new CloseRule();
   private final ByteBudget budget;
   private final GarbageCollector collector;
   private final CheckpointHistory history;
@@ -75,6 +78,11 @@ public final class CheckpointRoot {
   private long previousTriggerNanos;
   private long oldestProposalNanos;
   private volatile State state;
+
+  /** The highest of the requests for the next checkpoint. */
+  private Urgency urgency = Urgency.NONE;
+
+  private boolean awaitsClose;
   private long suspensionEndNanos;
   private long haltRequestNanos;
   private long lastRequestId = Long.MIN_VALUE;
@@ -101,7 +109,7 @@ public final class CheckpointRoot {
 
   /** Starts the next checkpoint, unless one is in progress or the attempt has halted. */
   public void startCheckpoint() {
-    if ((state != State.IDLE && state != State.REQUESTED) || isSuspended()) {
+    if (!isWaiting() || isSuspended()) {
       return;
     }
     state = State.IN_PROGRESS;
@@ -109,13 +117,17 @@ public final class CheckpointRoot {
     triggerNanos = context.scheduler().getNanoTime();
     long checkpointId = nextCheckpointId++;
     long intervalNanos = intervalRule.getMinIntervalNanos();
+    awaitsClose = urgency == Urgency.CLOSE && request == null && closeRule.isEnabled();
+    urgency = Urgency.NONE;
     var marker =
         new Marker(
             checkpointId,
             intervalRule.getAlignmentNanos(),
             intervalNanos,
             budget.getBudgetBytes(intervalNanos));
-    if (request != null) {
+    if (awaitsClose) {
+      marker = marker.withCloseTimeout(closeRule.getFiringTimeoutNanos());
+    } else if (request != null) {
       request.checkpointId = checkpointId;
       request.limitedMarker = marker;
       marker = marker.withAlignmentNanos(Marker.UNLIMITED_ALIGNMENT);
@@ -224,11 +236,11 @@ public final class CheckpointRoot {
         logMaintenance.handleDurable(
             durable.checkpointId(), durable.logProgress(), durable.summary().sizeBytes());
       }
-      handleDurable(durable.checkpointId(), durable.summary(), durable.requested());
+      handleDurable(durable.checkpointId(), durable.summary(), durable.urgency());
     } else if (message instanceof TreeMessage.Request next
         && next.checkpointId() == durableId
-        && state == State.IDLE) {
-      state = State.REQUESTED;
+        && isWaiting()) {
+      urgency = next.urgency();
       scheduleCheckpoint();
     } else if (message instanceof TreeMessage.CaughtUp caughtUp
         && caughtUp.checkpointId() == nextCheckpointId - 1) {
@@ -242,6 +254,10 @@ public final class CheckpointRoot {
       alignedResult = new CommitProposal.Aligned(request.requestId, request.checkpointId, true);
       proposeCommit();
     }
+  }
+
+  private boolean isWaiting() {
+    return state == State.IDLE || state == State.REQUESTED;
   }
 
   private boolean isSuspended() {
@@ -278,7 +294,7 @@ public final class CheckpointRoot {
     startCheckpoint();
   }
 
-  private void handleDurable(long checkpointId, CheckpointSummary summary, boolean requested) {
+  private void handleDurable(long checkpointId, CheckpointSummary summary, Urgency requested) {
     long nowNanos = context.scheduler().getNanoTime();
     if (committedId == durableId) {
       oldestProposalNanos = nowNanos;
@@ -294,12 +310,15 @@ public final class CheckpointRoot {
         summary.load(),
         new Transfer(summary.sizeBytes(), summary.writeNanos()),
         nowNanos - triggerNanos);
+    closeRule.recordCheckpoint(
+        summary.load(), intervalRule.hasLongBacklog(), awaitsClose, triggerNanos, nowNanos);
+    urgency = requested;
     if (summary.finished()) {
       state = State.FINISHED;
     } else if (request != null) {
       state = request.checkpointId == 0 ? State.REQUESTED : State.HALTED;
     } else {
-      state = requested || intervalRule.hasLongBacklog() ? State.REQUESTED : State.IDLE;
+      state = intervalRule.hasLongBacklog() ? State.REQUESTED : State.IDLE;
     }
     proposeCommit();
     history.recordDurable(
@@ -312,15 +331,21 @@ public final class CheckpointRoot {
   }
 
   private void scheduleCheckpoint() {
-    long delayNanos =
-        triggerNanos
-            + (state == State.IDLE
-                ? intervalRule.getMaxIntervalNanos()
-                : intervalRule.getMinIntervalNanos())
-            - context.scheduler().getNanoTime();
+    long nowNanos = context.scheduler().getNanoTime();
+    long minIntervalNanos = intervalRule.getMinIntervalNanos();
+    boolean routine = state == State.IDLE && !urgency.exceeds(Urgency.ROUTINE);
+    long intervalNanos =
+        routine && urgency == Urgency.NONE ? intervalRule.getMaxIntervalNanos() : minIntervalNanos;
+    long dueNanos = nowNanos + Math.max(0, triggerNanos + intervalNanos - nowNanos);
+    long startNanos =
+        routine ? closeRule.computeRoutineStartNanos(dueNanos, minIntervalNanos) : dueNanos;
+    // A checkpoint that waits for a close is not overdue.
+    if (state == State.IDLE && urgency != Urgency.NONE && startNanos == dueNanos) {
+      state = State.REQUESTED;
+    }
     long expectedId = nextCheckpointId;
     context.scheduleAction(
-        Math.max(0, delayNanos),
+        startNanos - nowNanos,
         () -> {
           if (nextCheckpointId == expectedId) {
             startCheckpoint();

@@ -4,6 +4,7 @@ import io.weir.protocol.job.SharedPosition;
 import io.weir.protocol.job.SourceDirective;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
+import io.weir.runtime.pacing.Urgency;
 import io.weir.state.checkpoint.LogProgress;
 import java.util.List;
 
@@ -38,20 +39,20 @@ public sealed interface TreeMessage {
    * Up: each worker of the sender's subtree has written the checkpoint, or has sent its part to the
    * first worker of its write group.
    *
-   * @param requested true if this includes a {@link Request}
+   * @param urgency that of the {@link Request} that this includes
    * @param positions those of the subtree's shared sources
    * @param logProgress that of the subtree, in a region with a checkpoint log
    */
   record Durable(
       long checkpointId,
       CheckpointSummary summary,
-      boolean requested,
+      Urgency urgency,
       List<SharedPosition> positions,
       LogProgress logProgress)
       implements TreeMessage {}
 
   /** Up: a task needs the checkpoint after {@code checkpointId}. */
-  record Request(long checkpointId) implements TreeMessage {}
+  record Request(long checkpointId, Urgency urgency) implements TreeMessage {}
 
   /** Up: one source task has finished the replay that it reported in {@code checkpointId}. */
   record CaughtUp(long checkpointId) implements TreeMessage {}

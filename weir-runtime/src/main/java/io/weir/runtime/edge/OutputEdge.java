@@ -308,19 +308,31 @@ public abstract class OutputEdge implements Consumer<Object> {
       complete &=
           channel.flushProgress(time, canWait ? FlushMode.DEFERRED : FlushMode.WITHIN_CREDIT);
     }
-    links.values().forEach(BundlingLink::closeBundle);
+    closeBundles();
     return complete;
+  }
+
+  /**
+   * Queues the records that precede {@code marker}, and with {@code forcesProgress} also the time.
+   * Small frames then wait for {@link #sendMarkers} or {@link #closeBundles}.
+   */
+  public final void bundleBefore(Marker marker, boolean forcesProgress) {
+    releaseHeldRecords(marker);
+    links.values().forEach(BundlingLink::openBundle);
+    flushChannels(forcesProgress ? FlushMode.FORCE_ALL : FlushMode.FORCE_RECORDS);
+  }
+
+  public final void closeBundles() {
+    links.values().forEach(BundlingLink::closeBundle);
   }
 
   /** Sends {@code marker} and what precedes it, and adds each channel's unsent frames. */
   public final void sendMarkers(Marker marker, List<ChannelState> unsentFrames) {
-    releaseHeldRecords(marker);
-    links.values().forEach(BundlingLink::openBundle);
-    flushChannels(true);
+    bundleBefore(marker, false);
     for (OutputChannel channel : channels) {
       unsentFrames.add(channel.sendMarker(marker));
     }
-    links.values().forEach(BundlingLink::closeBundle);
+    closeBundles();
   }
 
   /** Lets the next batches carry the current frontier, if that is only a stamp and so is cheap. */

@@ -69,6 +69,11 @@ public interface Operator {
     return false;
   }
 
+  /** Returns true if {@link #runPendingWork} has results of aligned windows to emit. */
+  default boolean hasDueWindows() {
+    return false;
+  }
+
   /** Returns true if output or input waits for the next checkpoint. Called after each slice. */
   default boolean needsSnapshot() {
     return false;

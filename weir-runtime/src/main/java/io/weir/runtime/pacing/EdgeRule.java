@@ -132,6 +132,17 @@ public final class EdgeRule {
     return nextCloseTime == Times.END ? Long.MAX_VALUE : nextCloseTime - time;
   }
 
+  public NextClose getNextClose() {
+    return time == Times.UNKNOWN
+        ? NextClose.NONE
+        : new NextClose(nextCloseTime, getMillisUntilClose());
+  }
+
+  /** Returns true if a channel may lack the time of a close. */
+  public boolean hasUnflushedClose() {
+    return time >= unflushedCloseTime;
+  }
+
   /** Returns true if a record since the last marker needs the next. */
   public boolean awaitsMarker() {
     return demand.needsMarker() && recordCount != markerRecordCount;

@@ -17,6 +17,7 @@ import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.operator.source.SourceOperator;
+import io.weir.runtime.pacing.Urgency;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Origins;
 import io.weir.state.keyed.KeyedStore;
@@ -239,7 +240,7 @@ public final class Task {
 
   /** Thread-safe. */
   void requestCheckpoint() {
-    pacer.sendRequest();
+    pacer.sendRequest(Urgency.IMMEDIATE);
   }
 
   boolean isBackpressured() {
@@ -289,7 +290,7 @@ public final class Task {
     hasWorked = true;
     if (setup.context().storage().isSpillBlocked()) {
       pausedSnapshotId = pacer.getSnapshotId();
-      pacer.requestCheckpoint();
+      pacer.requestCheckpoint(Urgency.IMMEDIATE);
     }
   }
 

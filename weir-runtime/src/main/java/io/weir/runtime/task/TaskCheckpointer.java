@@ -5,6 +5,7 @@ import io.weir.runtime.channel.InputChannel;
 import io.weir.runtime.channel.Marker;
 import io.weir.runtime.channel.OutputChannel;
 import io.weir.runtime.checkpoint.CheckpointSummary;
+import io.weir.runtime.edge.OutputEdge;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.order.OrderedOperator;
 import io.weir.runtime.pacing.Workload;
@@ -60,6 +61,7 @@ final class TaskCheckpointer {
   private @Nullable OpenSnapshot openSnapshot;
   private boolean needsTimeout;
   private boolean timedOut;
+  private boolean flushedClose;
   private long startedCheckpointId;
 
   /** The checkpoint being aligned, or 0. The timer thread reads it to skip needless wake-ups. */
@@ -103,7 +105,9 @@ final class TaskCheckpointer {
     aligningCheckpointId = received.checkpointId();
     setup.context().signals().setDraining(received.requiresEmptyChannels());
     needsTimeout =
-        !received.requiresEmptyChannels() && (!gate.getChannels().isEmpty() || hasLogOutput);
+        !received.requiresEmptyChannels()
+            && (!gate.getChannels().isEmpty() || hasLogOutput || received.awaitsClose());
+    flushedClose = false;
   }
 
   /**
@@ -131,6 +135,10 @@ final class TaskCheckpointer {
       if (chain.operators.stream().anyMatch(Operator::prepareSnapshot) && !timedOut) {
         return true;
       }
+      boolean awaitsClose = current.awaitsClose() && !timedOut;
+      if (awaitsClose && pacer.canFireWindows()) {
+        return true;
+      }
       if (current.requiresEmptyChannels()) {
         flushOutputs(current);
         if (chain.isLoading() || outputChannels.stream().anyMatch(OutputChannel::hasUnsentFrames)) {
@@ -143,6 +151,9 @@ final class TaskCheckpointer {
           return false;
         }
       }
+      if (awaitsClose && !drainClose(current)) {
+        return false;
+      }
       openSnapshot = takeSnapshot(current);
     }
     // The preparation of a snapshot can call functions too.
@@ -151,6 +162,22 @@ final class TaskCheckpointer {
       finishSnapshot(openSnapshot);
     }
     return true;
+  }
+
+  /**
+   * Returns true once the marker would overtake neither the time of a close nor its results, which
+   * would then need another checkpoint.
+   */
+  private boolean drainClose(Marker current) {
+    if (!flushedClose) {
+      flushedClose = true;
+      pacer.flushClose(current);
+    }
+    boolean blocked = setup.context().signals().isBlocked();
+    if (blocked) {
+      chain.outputEdges.values().forEach(OutputEdge::closeBundles);
+    }
+    return !blocked;
   }
 
   boolean isAligning() {
@@ -184,10 +211,12 @@ final class TaskCheckpointer {
     if (aligningCheckpointId != checkpointId) {
       return;
     }
+    // The producers' own timeout for a close may have started after this task's.
+    boolean extendsClose = marker != null && marker.awaitsClose() && elapsedNanos == timeoutNanos;
     if (chain.sink != null
         && timeoutFactor == 1
         && !gate.hasAllMarkers()
-        && elapsedNanos < MAX_SINK_ALIGNMENT_NANOS) {
+        && (elapsedNanos < MAX_SINK_ALIGNMENT_NANOS || extendsClose)) {
       scheduleTimeout(checkpointId, timeoutNanos, elapsedNanos);
     } else {
       timedOut = true;

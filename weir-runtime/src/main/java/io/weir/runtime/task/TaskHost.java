@@ -5,6 +5,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.Link;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.checkpoint.CheckpointSummary;
+import io.weir.runtime.pacing.Urgency;
 import io.weir.state.TaskSnapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public interface TaskHost {
   void acceptSnapshot(long checkpointId, TaskSnapshot snapshot, CheckpointSummary summary);
 
   /** Requests the checkpoint after {@code snapshotId}, unless it has started. */
-  void requestCheckpoint(long snapshotId);
+  void requestCheckpoint(long snapshotId, Urgency urgency);
 
   /** Reports the end of the replay that the snapshot {@code snapshotId} has described. */
   void reportCaughtUp(long snapshotId);

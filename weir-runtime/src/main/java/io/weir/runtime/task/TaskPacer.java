@@ -10,9 +10,11 @@ import io.weir.runtime.pacing.DutyCycle;
 import io.weir.runtime.pacing.EdgeDemand;
 import io.weir.runtime.pacing.EdgeRule;
 import io.weir.runtime.pacing.FetchRule;
+import io.weir.runtime.pacing.NextClose;
 import io.weir.runtime.pacing.RequestRule;
 import io.weir.runtime.pacing.SourceLoad;
 import io.weir.runtime.pacing.Transfer;
+import io.weir.runtime.pacing.Urgency;
 import io.weir.runtime.pacing.Workload;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.Times;
@@ -43,6 +45,10 @@ final class TaskPacer {
   private final OperatorChain chain;
   private final RequestRule requestRule;
   private final boolean hasDirectOutput;
+
+  /** That of the requests for this task's output. */
+  private final Urgency outputUrgency;
+
   private final Duration replayPartitionLead;
   private final List<PacedEdge> edges = new ArrayList<>();
 
@@ -51,7 +57,7 @@ final class TaskPacer {
   /** The checkpoint of the latest snapshot. An attempt's first checkpoint needs no request. */
   private volatile long snapshotId;
 
-  private long requestedAfterId;
+  private Urgency requestedUrgency = Urgency.CLOSE;
   private long snapshotInputPosition;
   private boolean reportedFinished;
   private boolean replaying;
@@ -78,6 +84,8 @@ final class TaskPacer {
     chain.outputEdges.forEach(this::addEdge);
     hasDirectOutput =
         chain.source != null && edges.stream().anyMatch(paced -> paced.demand().needsMarker());
+    Operation head = setup.graph().getVertices().get(setup.vertexIndex()).head().operation();
+    outputUrgency = EdgeDemand.findAlignedWindows(head) == null ? Urgency.IMMEDIATE : Urgency.CLOSE;
     replayPartitionLead =
         chain.source == null
             ? Duration.ZERO
@@ -97,10 +105,15 @@ final class TaskPacer {
   Workload recordSnapshot(Marker marker) {
     long nowNanos = scheduler.getNanoTime();
     snapshotId = marker.checkpointId();
+    requestedUrgency = Urgency.NONE;
     updateEagerFlushInterval(marker.minIntervalNanos());
     requestRule.recordSnapshot(getInputPosition(), nowNanos);
+    boolean sentOutput = false;
+    NextClose nextClose = NextClose.NONE;
     for (PacedEdge paced : edges) {
       paced.updateRule();
+      sentOutput |= paced.rule().awaitsMarker();
+      nextClose = nextClose.mergeWith(paced.rule().getNextClose());
       paced.rule().recordMarker(marker.minIntervalNanos(), nowNanos);
     }
     budgetEndBytes =
@@ -113,10 +126,12 @@ final class TaskPacer {
         new Workload(
             source == null ? SourceLoad.NONE : measureLoad(source),
             hasDirectOutput,
+            hasDirectOutput && sentOutput,
             hasFired,
             chain.store != null && chain.store.needsSnapshot(),
             pausedForMemory,
-            chain.sink == null ? Transfer.NONE : chain.sink.takePublished());
+            chain.sink == null ? Transfer.NONE : chain.sink.takePublished(),
+            nextClose);
     hasFired = false;
     pausedForMemory = false;
     return workload;
@@ -142,6 +157,22 @@ final class TaskPacer {
   /** Returns true if firing waits for the next snapshot, which its output has requested. */
   boolean isBudgetExhausted() {
     return hasFired && hasRequested() && countOutputBytes() > budgetEndBytes;
+  }
+
+  /** Returns true if windows are due whose firing does not wait for the next snapshot. */
+  boolean canFireWindows() {
+    return chain.operators.getLast().hasDueWindows() && !pausedForMemory && !isBudgetExhausted();
+  }
+
+  /** Queues the time of a close and its results, ahead of {@code marker}. */
+  void flushClose(Marker marker) {
+    for (PacedEdge paced : edges) {
+      paced.updateRule();
+      boolean hasClose = paced.rule().hasUnflushedClose();
+      if (hasClose || paced.rule().awaitsMarker()) {
+        paced.edge().bundleBefore(marker, hasClose);
+      }
+    }
   }
 
   void finishFiringStep() {
@@ -199,10 +230,15 @@ final class TaskPacer {
         chain.source.setFetchInterval(FetchRule.computeWindowedInterval(millisUntilClose));
       }
     }
+    // The producers of a sink request the checkpoints for its output.
+    Urgency operatorUrgency = chain.sink == null ? Urgency.IMMEDIATE : Urgency.ROUTINE;
+    if (operatorUrgency.exceeds(requestedUrgency) && needsSnapshot()) {
+      requestCheckpoint(operatorUrgency);
+    }
     if (!hasRequested()) {
-      long requestDelayNanos = needsSnapshot() ? 0 : requestRule.getRequestDelayNanos(nowNanos);
+      long requestDelayNanos = requestRule.getRequestDelayNanos(nowNanos);
       if (requestDelayNanos == 0) {
-        requestCheckpoint();
+        requestCheckpoint(Urgency.ROUTINE);
       } else {
         delayNanos = Math.min(delayNanos, requestDelayNanos);
       }
@@ -218,17 +254,17 @@ final class TaskPacer {
     }
   }
 
-  /** Requests the checkpoint after the latest snapshot, once. */
-  void requestCheckpoint() {
-    if (!hasRequested()) {
-      requestedAfterId = snapshotId;
-      sendRequest();
+  /** Requests the checkpoint after the latest snapshot, once for each urgency. */
+  void requestCheckpoint(Urgency urgency) {
+    if (urgency.exceeds(requestedUrgency)) {
+      requestedUrgency = urgency;
+      sendRequest(urgency);
     }
   }
 
   /** Thread-safe. */
-  void sendRequest() {
-    setup.host().requestCheckpoint(snapshotId);
+  void sendRequest(Urgency urgency) {
+    setup.host().requestCheckpoint(snapshotId, urgency);
   }
 
   /** Returns the time until the edge's next flush. */
@@ -236,7 +272,7 @@ final class TaskPacer {
     paced.updateRule();
     EdgeRule rule = paced.rule();
     if (rule.awaitsMarker()) {
-      requestCheckpoint();
+      requestCheckpoint(outputUrgency);
     }
     boolean beforeClose = !hasRequested() && rule.needsCheckpointBeforeClose(nowNanos);
     if (beforeClose || rule.getFlushDelayNanos(nowNanos) == 0) {
@@ -244,7 +280,7 @@ final class TaskPacer {
       rule.recordFlush(paced.edge().flushWithoutMarker(beforeClose, canWait), nowNanos);
     }
     if (beforeClose) {
-      requestCheckpoint();
+      requestCheckpoint(Urgency.ROUTINE);
     }
     return rule.getFlushDelayNanos(nowNanos);
   }
@@ -262,7 +298,7 @@ final class TaskPacer {
   }
 
   private boolean hasRequested() {
-    return requestedAfterId == snapshotId;
+    return requestedUrgency != Urgency.NONE;
   }
 
   private boolean needsSnapshot() {

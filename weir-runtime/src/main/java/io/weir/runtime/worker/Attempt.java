@@ -20,6 +20,7 @@ import io.weir.runtime.checkpoint.CheckpointNode;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.checkpoint.CheckpointSummary;
 import io.weir.runtime.operator.source.BacklogLimits;
+import io.weir.runtime.pacing.Urgency;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StoreReadLimit;
 import io.weir.runtime.task.Failures;
@@ -283,8 +284,8 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   }
 
   @Override
-  public void requestCheckpoint(long snapshotId) {
-    executeInMailbox(() -> checkpointNode.requestCheckpoint(snapshotId));
+  public void requestCheckpoint(long snapshotId, Urgency urgency) {
+    executeInMailbox(() -> checkpointNode.requestCheckpoint(snapshotId, urgency));
   }
 
   @Override

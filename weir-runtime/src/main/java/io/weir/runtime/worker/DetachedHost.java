@@ -8,6 +8,7 @@ import io.weir.protocol.net.Link;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.checkpoint.CheckpointSummary;
+import io.weir.runtime.pacing.Urgency;
 import io.weir.runtime.task.TaskHost;
 import io.weir.state.TaskSnapshot;
 import java.util.function.Consumer;
@@ -36,7 +37,7 @@ record DetachedHost(JobSpec job, NodeAddress address, Consumer<byte[]> frameRece
   }
 
   @Override
-  public void requestCheckpoint(long snapshotId) {}
+  public void requestCheckpoint(long snapshotId, Urgency urgency) {}
 
   @Override
   public void reportCaughtUp(long snapshotId) {}

@@ -24,7 +24,14 @@ final class ByteBudgetTest {
       boolean hasDirectOutput, long writeRate, long publishRate, long expectedMegabytes) {
     var workload =
         new Workload(
-            SourceLoad.NONE, hasDirectOutput, false, false, false, createTransfer(publishRate));
+            SourceLoad.NONE,
+            hasDirectOutput,
+            false,
+            false,
+            false,
+            false,
+            createTransfer(publishRate),
+            NextClose.NONE);
     for (int count = 0; count < 50; count++) {
       budget.recordCheckpoint(workload, createTransfer(writeRate), MILLISECONDS.toNanos(40));
     }
@@ -35,7 +42,9 @@ final class ByteBudgetTest {
   @Test
   void ignoresSmallTransfersAndTheDurationsOfAClose() {
     long expectedBytes = budget.getBudgetBytes(INTERVAL_NANOS);
-    var workload = new Workload(SourceLoad.NONE, true, true, false, false, createTransfer(1));
+    var workload =
+        new Workload(
+            SourceLoad.NONE, true, false, true, false, false, createTransfer(1), NextClose.NONE);
     for (int count = 0; count < 20; count++) {
       budget.recordCheckpoint(workload, createTransfer(1), MILLISECONDS.toNanos(100));
     }
@@ -47,7 +56,15 @@ final class ByteBudgetTest {
     long initialBytes = 180_000_000;
     for (double expectedFactor : new double[] {1, 1.5, 2.25, 3.33, 3.33, 1}) {
       var workload =
-          new Workload(SourceLoad.NONE, false, expectedFactor > 1, false, false, Transfer.NONE);
+          new Workload(
+              SourceLoad.NONE,
+              false,
+              false,
+              expectedFactor > 1,
+              false,
+              false,
+              Transfer.NONE,
+              NextClose.NONE);
       budget.recordCheckpoint(workload, Transfer.NONE, INTERVAL_NANOS);
       assertThat(budget.getBudgetBytes(INTERVAL_NANOS))
           .isCloseTo((long) (expectedFactor * initialBytes), withinPercentage(1));

@@ -110,7 +110,16 @@ final class IntervalRuleTest {
   void keepsTheIntervalOfALivePartitionBesideABacklog() {
     SourceLoad backlog = SourceLoad.describeTask(10_000, 10_000_000, 0, Long.MIN_VALUE, 600_000);
     SourceLoad live = SourceLoad.describeTask(1, 0, 600_000, 600_000, 600_000);
-    var workload = new Workload(backlog.mergeWith(live), true, false, false, false, Transfer.NONE);
+    var workload =
+        new Workload(
+            backlog.mergeWith(live),
+            true,
+            false,
+            false,
+            false,
+            false,
+            Transfer.NONE,
+            NextClose.NONE);
     rule.recordCheckpoint(workload, MILLISECONDS.toNanos(25), 0, 0);
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
   }
@@ -123,7 +132,9 @@ final class IntervalRuleTest {
 
   @Test
   void keepsTheIntervalInAnOutageWhileATaskLacksMemory() {
-    var workload = new Workload(SourceLoad.NONE, false, false, true, false, Transfer.NONE);
+    var workload =
+        new Workload(
+            SourceLoad.NONE, false, false, false, true, false, Transfer.NONE, NextClose.NONE);
     rule.recordCheckpoint(workload, 1, 0, SECONDS.toNanos(4));
     assertThat(rule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
   }
@@ -131,7 +142,9 @@ final class IntervalRuleTest {
   @Test
   void ignoresTheConfiguredIntervalForOneSuchIntervalAfterAPauseForMemory() {
     IntervalRule slowRule = createRule(1, 10_000);
-    var paused = new Workload(SourceLoad.NONE, false, false, true, true, Transfer.NONE);
+    var paused =
+        new Workload(
+            SourceLoad.NONE, false, false, false, true, true, Transfer.NONE, NextClose.NONE);
     slowRule.recordCheckpoint(paused, SECONDS.toNanos(10), 0, 0);
     assertThat(slowRule.getMinIntervalNanos()).isEqualTo(MILLISECONDS.toNanos(25));
     slowRule.recordCheckpoint(Workload.NONE, SECONDS.toNanos(9), 0, 0);
@@ -143,7 +156,7 @@ final class IntervalRuleTest {
   private static Workload createWorkload(
       long offsetCount, long lag, long replayedCount, int taskCount) {
     var load = new SourceLoad(offsetCount, lag, replayedCount, taskCount, false);
-    return new Workload(load, false, false, false, false, Transfer.NONE);
+    return new Workload(load, false, false, false, false, false, Transfer.NONE, NextClose.NONE);
   }
 
   private static IntervalRule createRule(int parallelism, long intervalMillis) {

@@ -177,6 +177,11 @@ public final class LogTimeSorter implements Operator {
   }
 
   @Override
+  public boolean hasDueWindows() {
+    return delegate.hasDueWindows();
+  }
+
+  @Override
   public long getOutputTime() {
     return delegate.getOutputTime();
   }

@@ -252,6 +252,11 @@ public final class OrderedOperator implements Operator {
   }
 
   @Override
+  public boolean hasDueWindows() {
+    return delegate.hasDueWindows();
+  }
+
+  @Override
   public long getOutputTime() {
     return delegate.getOutputTime();
   }

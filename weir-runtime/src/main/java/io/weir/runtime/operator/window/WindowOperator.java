@@ -160,6 +160,11 @@ final class WindowOperator implements Operator {
     return speculative != null && speculative.computeNext();
   }
 
+  @Override
+  public boolean hasDueWindows() {
+    return isWindowClosed() || (early != null && early.hasDueResults());
+  }
+
   /** Firing yields to records, unless the following window has closed too. */
   @Override
   public boolean hasOnlyBackgroundWork() {

@@ -86,13 +86,7 @@ final class CorrectInputTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 9", "1, 30", "60, 1"})
   void closesWindowsAfterAClockHasStopped(int latenessMinutes, int stoppedCount) {
-    EventTime<Event> eventTime = createEventTime(latenessMinutes * MINUTE);
-    // A majority of stopped clocks equals a minority that is ahead, and so needs a declaration.
-    Job job =
-        TimeJobs.createCountJob(
-            stoppedCount < METER_COUNT
-                ? eventTime
-                : eventTime.withMaxJump(Duration.ofMillis(QUARTER)));
+    Job job = TimeJobs.createCountJob(createEventTime(latenessMinutes * MINUTE));
     try (var driver = new JobTestDriver(job, Map.of())) {
       for (int quarter = 0; quarter < 60; quarter++) {
         for (int meter = 0; meter < stoppedCount + METER_COUNT; meter++) {

@@ -4,6 +4,7 @@ import static io.weir.operator.TimeJobs.CENTURY;
 import static io.weir.operator.TimeJobs.HOUR;
 import static io.weir.operator.TimeJobs.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.Aggregation;
 import io.weir.api.DataStream;
@@ -16,15 +17,16 @@ import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriver;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +37,9 @@ final class JumpThresholdPropertyTest {
   private static final long DAY = 24 * HOUR;
   private static final int RECORD_COUNT = 120;
   private static final String FAULTY_KEY = "faulty";
+
+  private static final EventTime<Event> DECLARED_TIME =
+      EventTime.<Event>ofLogTime().withMaxJump(Duration.ofMillis(QUARTER));
 
   /** What consumes the log. The joins take it as their versions. */
   private enum Consumer {
@@ -142,47 +147,128 @@ final class JumpThresholdPropertyTest {
     }
   }
 
-  /**
-   * No 4 correct records follow each other until the clock runs again, if it does. The longer logs
-   * fill a run.
-   */
+  /** Any share of the meters stops, and may run again. The longer logs fill a run. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void rejectsNoCorrectRecordBesideAStoppedClock(int seed) {
+  void rejectsNoCorrectRecordBesideStoppedClocks(int seed) {
     var random = new Random(31L * seed);
-    int meterCount = random.nextInt(2, 5);
-    int stoppedMeter = random.nextInt(meterCount);
-    int quarterCount = seed % 2 == 0 ? random.nextInt(30, 60) : 1_200 / meterCount;
-    int endIndex = meterCount * (random.nextBoolean() ? random.nextInt(26, 50) : quarterCount);
-    assertAcceptsRunningClocks(
-        getConsumer(seed),
-        quarterCount,
-        meterCount,
-        index -> index % meterCount == stoppedMeter && index < endIndex,
-        random);
+    int meterCount = random.nextInt(2, 8);
+    // A sorted function needs four interrupted reports, so no four running clocks are adjacent.
+    boolean sorted = getConsumer(seed) == Consumer.SORTED_JOIN;
+    int runningCount = sorted ? 1 : random.nextInt(1, meterCount);
+    int quarterCount = seed % 2 == 0 ? random.nextInt(30, 60) : 1_400 / meterCount;
+    int endQuarter = random.nextBoolean() ? random.nextInt(27, 50) : quarterCount;
+    List<Event> log = createReports(quarterCount, meterCount, runningCount, 20, endQuarter, random);
+    if (sorted && (endQuarter >= quarterCount - 4)) {
+      assertThatThrownBy(() -> assertKeepsCorrectRecords(seed, EventTime.ofLogTime(), log))
+          .hasMessageContaining("withMaxJump");
+      assertKeepsCorrectRecords(seed, DECLARED_TIME, log);
+    } else {
+      assertKeepsCorrectRecords(seed, EventTime.ofLogTime(), log);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 2", "1, 4", "1, 200", "2, 200"})
+  void rejectsNoCorrectRecordBesideAClockThatStoppedLongAgo(int seed, int meterCount) {
+    List<Event> log =
+        createReports(1_400 / meterCount, meterCount, meterCount - 1, -1_000, 1_400, new Random(0));
+    assertKeepsCorrectRecords(seed, EventTime.ofLogTime(), log);
+  }
+
+  /** The stopped clocks equal a correct batch, and the running one a meter with a wrong year. */
+  @Test
+  @ExpectedFailure(value = "stopped-clocks-reject-correct-records", message = ":FUTURE")
+  void rejectsNoCorrectRecordBesideAMajorityThatStoppedLongAgo() {
+    assertKeepsCorrectRecords(
+        1, EventTime.ofLogTime(), createReports(60, 10, 1, -1_000, 60, new Random(0)));
+  }
+
+  /** The log time has waited for more records than a run holds. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void advancesTimeBesideAStoppedClockOnceAnUpdateDeclaresTheInterval(int seed) {
+    List<Event> log = createReports(700, 2, 1, 20, 700, new Random(seed));
+    try (var driver =
+        new JobTestDriver(createJob(getConsumer(seed), EventTime.ofLogTime()), Map.of())) {
+      pipeReports(driver, log.subList(0, 1_300));
+      assertThat(driver.readOutput("results", String.class)).hasSizeLessThan(50);
+      driver.updateJob(createJob(getConsumer(seed), DECLARED_TIME), Map.of());
+      pipeReports(driver, log.subList(1_300, log.size()));
+      assertThat(driver.readOutput("results", String.class)).hasSizeGreaterThan(670);
+      assertRejectsOnlyFaultyRecords(driver, log);
+    }
+  }
+
+  /** The misdated records ascend like the reports of a clock, and outnumber the correct ones. */
+  @ParameterizedTest
+  @CsvSource({"0, 12", "1, 12", "0, 600", "1, 600"})
+  void ignoresAMajorityOfPlausibleMisdatedRecords(int seed, int interruptionCount) {
+    List<Event> log = createCorrectRecords(new Shape(QUARTER, 3));
+    long time = log.getLast().time();
+    for (int index = 1; index <= interruptionCount; index++) {
+      log.add(new Event(FAULTY_KEY, time + index * QUARTER, ""));
+      log.add(new Event(FAULTY_KEY, time + index * QUARTER, ""));
+      log.add(new Event("last" + index, time, ""));
+    }
+    assertKeepsCorrectRecords(seed, EventTime.ofLogTime(), log);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void ignoresMisdatedRecordsAtTheEndOfALog(int seed) {
+    var random = new Random(31L * seed);
+    List<Event> log = createCorrectRecords(new Shape(QUARTER, 10));
+    long time = log.getLast().time();
+    long leadMillis = random.nextLong(6 * MINUTE, HOUR - MINUTE);
+    for (int index = 0, count = random.nextInt(4, 8); index < count; index++) {
+      for (int burstSize = random.nextInt(1, 4); burstSize > 0; burstSize--) {
+        log.add(new Event(FAULTY_KEY, time + leadMillis + 2_000 * index, ""));
+      }
+      log.add(new Event("last" + index, time, ""));
+    }
+    assertKeepsCorrectRecords(seed, EventTime.ofLogTime(), log);
   }
 
   @Test
-  @ExpectedFailure(value = "stopped-clocks-reject-correct-records", message = ":FUTURE")
-  void rejectsNoCorrectRecordBesideAMajorityOfStoppedClocks() {
-    assertAcceptsRunningClocks(Consumer.JOIN, 60, 6, index -> index % 6 > 0, new Random(0));
+  void ignoresTwoMisdatedFirstRecordsDespiteALongLateness() {
+    List<Event> log = createCorrectRecords(SHAPES.getFirst());
+    log.addFirst(new Event(FAULTY_KEY, START + DAY + MINUTE, ""));
+    log.addFirst(new Event(FAULTY_KEY, START + DAY, ""));
+    assertKeepsCorrectRecords(
+        0, EventTime.withBoundedDisorder(Event::time, Duration.ofHours(1)), log);
+  }
+
+  /** So two records after a gap cannot close a window, even in a young partition. */
+  @Test
+  void ignoresTwoMisdatedRecordsAfterTheFirstTwo() {
+    List<Event> log = createCorrectRecords(SHAPES.getFirst());
+    log.addAll(2, Collections.nCopies(2, new Event(FAULTY_KEY, START + 299_000, "")));
+    assertKeepsCorrectRecords(
+        0, EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(5)), log);
   }
 
   /** The second producer's clock is behind by less than {@code ofLogTime()} accepts. */
   @ParameterizedTest
   @ValueSource(ints = {10, 15, 20})
   void rejectsNoVersionOfTwoProducersWithUnequalClocks(int stepSeconds) {
-    assertAcceptsTwoProducers(1_000L * stepSeconds, 2_000L * stepSeconds);
+    assertAcceptsTwoProducers(EventTime.ofLogTime(), 1_000L * stepSeconds, 2_000L * stepSeconds);
   }
 
   @Test
   @ExpectedFailure(value = "unequal-producer-clocks-reject-versions", message = ":FUTURE")
   void rejectsNoVersionOfTwoDenseProducersWithUnequalClocks() {
-    assertAcceptsTwoProducers(1_000, 20_000);
+    assertAcceptsTwoProducers(EventTime.ofLogTime(), 1_000, 20_000);
   }
 
-  private static void assertAcceptsTwoProducers(long stepMillis, long skewMillis) {
-    Job job = createJob(Consumer.SORTED_JOIN, EventTime.ofLogTime());
+  @Test
+  void rejectsNoVersionOfTwoDenseProducersWhoseSkewIsDeclared() {
+    assertAcceptsTwoProducers(DECLARED_TIME, 1_000, 20_000);
+  }
+
+  private static void assertAcceptsTwoProducers(
+      EventTime<Event> eventTime, long stepMillis, long skewMillis) {
+    Job job = createJob(Consumer.SORTED_JOIN, eventTime);
     try (var driver = new JobTestDriver(job, Map.of())) {
       for (int index = 0; index < RECORD_COUNT; index++) {
         long time = START + index * stepMillis - index % 2 * skewMillis;
@@ -192,31 +278,59 @@ final class JumpThresholdPropertyTest {
     }
   }
 
-  /** Each meter reports once in a quarter-hour. The stopped clocks stay at quarter 20. */
-  private static void assertAcceptsRunningClocks(
-      Consumer consumer, int quarterCount, int meterCount, IntPredicate isStopped, Random random) {
-    Job job = createJob(consumer, EventTime.ofLogTime());
+  /**
+   * The meters report once in a quarter-hour, in random order. Until {@code endQuarter}, all but
+   * {@code runningCount} clocks stay at {@code stopQuarter}.
+   */
+  private static List<Event> createReports(
+      int quarterCount,
+      int meterCount,
+      int runningCount,
+      int stopQuarter,
+      int endQuarter,
+      Random random) {
     var log = new ArrayList<Event>();
-    var expected = new ArrayList<String>();
+    for (int quarter = 0; quarter < quarterCount; quarter++) {
+      for (int meter = 0; meter < meterCount; meter++) {
+        log.add(
+            meter >= runningCount && quarter > stopQuarter && quarter < endQuarter
+                ? new Event(FAULTY_KEY, START + stopQuarter * QUARTER, "")
+                : new Event("key" + log.size(), START + quarter * QUARTER, ""));
+      }
+      Collections.shuffle(log.subList(quarter * meterCount, log.size()), random);
+    }
+    return log;
+  }
+
+  private static void pipeReports(JobTestDriver driver, List<Event> reports) {
+    for (Event event : reports) {
+      driver.pipeInputAt("log", 0, event.time(), event);
+      if (!event.key().equals(FAULTY_KEY)) {
+        driver.pipeInputAt("events", 0, event.time(), event);
+      }
+    }
+  }
+
+  private static void assertKeepsCorrectRecords(
+      int seed, EventTime<Event> eventTime, List<Event> log) {
+    var random = new Random(seed);
+    Job job = createJob(getConsumer(seed), eventTime);
     try (var driver = new JobTestDriver(job, Map.of())) {
-      for (int index = 0; index < quarterCount * meterCount; index++) {
-        int quarter = index / meterCount;
-        boolean stopped = quarter > 20 && isStopped.test(index);
-        long time = START + (stopped ? 20 : quarter) * QUARTER;
-        var event = new Event(stopped ? FAULTY_KEY : "key" + index, time, "");
-        log.add(event);
-        driver.pipeInputAt("log", 0, time, event);
-        if (!stopped) {
-          driver.pipeInputAt("events", 0, time, event);
-          expected.add(event.key() + "@" + time);
-        }
+      for (Event event : log) {
+        pipeReports(driver, List.of(event));
         if (random.nextInt(300) == 0) {
           driver.updateJob(job, Map.of());
         }
       }
       driver.finishInput();
       assertRejectsOnlyFaultyRecords(driver, log);
-      assertThat(driver.readOutput("results", String.class)).containsAll(expected);
+      assertThat(driver.readOutput("results", String.class))
+          .filteredOn(line -> !line.startsWith(FAULTY_KEY))
+          .containsExactlyInAnyOrderElementsOf(
+              log.stream()
+                  .filter(event -> !event.key().equals(FAULTY_KEY))
+                  .map(event -> event.key() + "@" + event.time())
+                  .toList());
     }
   }
 

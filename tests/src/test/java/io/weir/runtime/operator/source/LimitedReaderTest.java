@@ -39,7 +39,7 @@ final class LimitedReaderTest implements LimitedReader.Limits {
               new StoredPositions.Position(0, SourceReader.EARLIEST_OFFSET, 0, false),
               "",
               OffsetAdjustment.NONE),
-          new JumpSettings(null, 0, 0, 0, 0, 0, null),
+          new JumpSettings(null, 0, 0, 0, 0, 0, false, null),
           0);
   private long limit;
 

@@ -14,7 +14,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 
 /**
  * The entries of a {@link TimeJumpFilter} from an undecided jump on. Counts them, and bounds the
@@ -44,12 +43,21 @@ final class JumpRun {
   /** The lowest time of the long streaks that only a stopped clock has interrupted. */
   private long earlierStreakTime = Times.END;
 
+  private RunningClock clock = RunningClock.NONE;
+
+  /** {@link #clock} at the last contradicting record. */
+  private RunningClock contestedClock = RunningClock.NONE;
+
+  /** The records that have contradicted any jump. */
+  private int interruptionCount;
+
   private int contestedLength;
 
   /** The contradicting records since the last jump. */
   private int contradictionCount;
 
   private long minContradictingTime = Times.END;
+  private long maxInterruptingTime = Times.UNKNOWN;
   private boolean hasFirstTime;
   private boolean ascending = true;
   private long heldBytes;
@@ -117,14 +125,28 @@ final class JumpRun {
         earlierStreakTime, streak.getCount() >= MIN_CONFIRMATION_COUNT ? minJumpTime : Times.END);
   }
 
+  RunningClock getContestedClock() {
+    return contestedClock;
+  }
+
+  int getInterruptionCount() {
+    return interruptionCount;
+  }
+
   boolean isConfirmed() {
-    long spanMillis = streak.getMax() - Math.min(earlierStreakTime, streak.getMin());
+    long spanMillis = streak.getMax() - streak.getMin();
     // A declared maximum jump also lets one step confirm the first time.
     boolean trusted =
-        hasFirstTime && !settings.isAdaptive() && spanMillis <= settings.getMaxJumpMillis();
+        hasFirstTime && settings.declaresMaxJump() && spanMillis <= settings.getMaxJumpMillis();
     return (streak.getCount() >= (trusted ? 2 : MIN_CONFIRMATION_COUNT)
             && spanMillis >= MIN_CONFIRMATION_SPAN_MILLIS)
-        || (isFull() && earlierStreakTime != Times.END);
+        || (confirmsEarlierStreak() && (isFull() || contestedClock.isEstablished()));
+  }
+
+  /** Returns true if further jumps have supplied the span that an interrupted streak lacked. */
+  boolean confirmsEarlierStreak() {
+    return earlierStreakTime != Times.END
+        && (contestedClock.isEstablished() || 2 * jumpCount > entries.size() - untimedCount);
   }
 
   /**
@@ -148,18 +170,6 @@ final class JumpRun {
     return 2 * jumpIndexes.get(0, length).cardinality() > length && minContradictingTime <= time;
   }
 
-  /**
-   * Summarizes the times up to {@code maxTime} of the contested jumps, or if {@code ofJumps} is
-   * false, of the other contested entries that have a time.
-   */
-  LongSummaryStatistics summarizeContestedTimes(boolean ofJumps, long maxTime) {
-    return IntStream.range(0, getContestedLength())
-        .filter(index -> jumpIndexes.get(index) == ofJumps)
-        .mapToLong(index -> entries.get(index).time())
-        .filter(time -> time != NO_TIME && time <= maxTime)
-        .summaryStatistics();
-  }
-
   boolean isRefuted() {
     return contradictionCount >= Math.max(MIN_CONFIRMATION_COUNT, jumpCount);
   }
@@ -181,7 +191,7 @@ final class JumpRun {
   }
 
   /** Adds a jump, whose clamped time is {@code time}. */
-  void addJump(Entry entry, long time, boolean isFirstTime) {
+  void addJump(Entry entry, long time, boolean isFirstTime, JumpLimits limits) {
     if (contradictionCount > 0) {
       contestedLength = entries.size();
       contradictionCount = 0;
@@ -192,6 +202,7 @@ final class JumpRun {
     ascending &= time >= Times.subtractMillis(maxJumpTime, settings.disorderMillis());
     hasFirstTime = isFirstTime;
     streak.accept(time);
+    clock = limits.extendClock(clock, time);
     jumpIndexes.set(entries.size());
     jumpCount++;
     minJumpTime = Math.min(minJumpTime, time);
@@ -205,14 +216,19 @@ final class JumpRun {
   }
 
   void addContradictingEntry(Entry entry, long time) {
+    contestedClock = clock;
+    interruptionCount++;
     contradictionCount++;
     minContradictingTime = Math.min(minContradictingTime, time);
     addEntry(entry);
   }
 
-  /** If {@code keepsTime}, a streak that is long enough still counts for the span of the next. */
-  void endStreak(boolean keepsTime) {
-    earlierStreakTime = keepsTime ? findStreakTime() : Times.END;
+  /** A record whose {@code time} exceeds all earlier ones does not come from a stopped clock. */
+  void endStreak(long time, long logTime) {
+    boolean advances = time > Math.max(logTime, maxInterruptingTime);
+    maxInterruptingTime = Math.max(maxInterruptingTime, time);
+    earlierStreakTime = advances ? Times.END : findStreakTime();
+    clock = advances ? RunningClock.NONE : clock;
     streak = new LongSummaryStatistics();
   }
 

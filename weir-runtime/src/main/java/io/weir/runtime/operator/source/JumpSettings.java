@@ -18,6 +18,7 @@ record JumpSettings(
     long disorderMillis,
     long maxDelayMillis,
     long minLogTime,
+    boolean declaresMaxJump,
     Output output) {
   /** Shorter pauses are common in any producer. */
   private static final long MIN_JUMP_MILLIS = 1_000;
@@ -42,6 +43,7 @@ record JumpSettings(
         eventTime.kind() == EventTime.Kind.LOG_TIME ? maxJumpMillis : eventTime.latenessMillis(),
         // A log reports a missing timestamp as a negative one.
         eventTime.logTimeFromValues() ? -SourcePartition.MAX_LOG_TIME + 1 : 0,
+        eventTime.maxJumpMillis() != 0,
         output);
   }
 

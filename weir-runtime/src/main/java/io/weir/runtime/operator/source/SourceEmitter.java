@@ -246,7 +246,7 @@ abstract class SourceEmitter {
           record,
           logTime,
           RejectedRecord.Reason.FUTURE,
-          "time=%d is a jump from logTime=%d that the following records did not confirm"
+          "time=%d is a jump from logTime=%d that the following records did not confirm. If such steps are regular, as between unequal clocks, declare withMaxJump"
               .formatted(time, logTime));
     } else if (takesEffect
         && time < logTime

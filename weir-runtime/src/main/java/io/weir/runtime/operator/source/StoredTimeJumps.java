@@ -31,7 +31,7 @@ final class StoredTimeJumps {
   record PartitionHistory(int partition, StepHistory history) {}
 
   /** The stored form of the filters' evidence, by partition. */
-  record EvidenceState(Map<Integer, TimeJumpFilter.Evidence> partitions) {}
+  record EvidenceState(Map<Integer, JumpLimits.Evidence> partitions) {}
 
   /** The stored form. {@code schema} is that of the held values, or "" if there are none. */
   record State(String schema, List<Run> runs) {}
@@ -42,7 +42,7 @@ final class StoredTimeJumps {
   private final Class<Object> recordType;
   private final List<PartitionHistory> restoredHistories;
 
-  private final Map<Integer, TimeJumpFilter.Evidence> restoredEvidence = new TreeMap<>();
+  private final Map<Integer, JumpLimits.Evidence> restoredEvidence = new TreeMap<>();
 
   /** A task cannot emit while it is being built, so these wait for its first poll. */
   private final List<Run> restoredRuns = new ArrayList<>();
@@ -95,7 +95,8 @@ final class StoredTimeJumps {
         stored -> getPartition.apply(stored.partition()).jumps.restoreHistory(stored.history()));
 
     restoredEvidence.forEach(
-        (partition, evidence) -> getPartition.apply(partition).jumps.restoreEvidence(evidence));
+        (partition, evidence) ->
+            getPartition.apply(partition).jumps.limits.restoreEvidence(evidence));
   }
 
   /**
@@ -154,15 +155,18 @@ final class StoredTimeJumps {
   void writeRuns(List<SourcePartition> partitions, SnapshotWriter snapshot) {
     List<PartitionHistory> histories =
         partitions.stream()
-            .filter(partition -> !partition.jumps.getHistory().equals(StepHistory.EMPTY))
-            .map(partition -> new PartitionHistory(partition.index, partition.jumps.getHistory()))
+            .filter(partition -> !partition.jumps.limits.getHistory().equals(StepHistory.EMPTY))
+            .map(
+                partition ->
+                    new PartitionHistory(partition.index, partition.jumps.limits.getHistory()))
             .toList();
     if (!histories.isEmpty()) {
       snapshot.putSection(HISTORY_SECTION, Histories.class, new Histories(histories));
     }
-    var evidence = new TreeMap<Integer, TimeJumpFilter.Evidence>();
-    partitions.forEach(partition -> evidence.put(partition.index, partition.jumps.getEvidence()));
-    evidence.values().removeIf(TimeJumpFilter.Evidence.NONE::equals);
+    var evidence = new TreeMap<Integer, JumpLimits.Evidence>();
+    partitions.forEach(
+        partition -> evidence.put(partition.index, partition.jumps.limits.getEvidence()));
+    evidence.values().removeIf(JumpLimits.Evidence.NONE::equals);
     var runs = new ArrayList<>(restoredRuns);
     for (SourcePartition partition : partitions) {
       if (!partition.jumps.getRun().isEmpty()) {

@@ -2,14 +2,14 @@ package io.weir.runtime.operator.source;
 
 import io.weir.runtime.record.Times;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the log time of one partition. A time beyond the jump limit starts a {@link JumpRun},
- * which consecutive records confirm or refute. The decisions depend only on the sequence of entries
- * and of idle times.
+ * which consecutive records confirm or refute. Records that only repeat an old time decide nothing
+ * against a {@link RunningClock}, since they may come from a stopped one. The decisions depend only
+ * on the sequence of entries and of idle times.
  */
 final class TimeJumpFilter {
   /** The time of a record that has none, such as a malformed one. */
@@ -22,39 +22,22 @@ final class TimeJumpFilter {
 
   static final int MAX_RUN_LENGTH = 1_000;
 
-  /** The reporting interval that a partition may have until its history is complete. */
-  private static final long INITIAL_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(15);
+  /** So many reports make a clock credible that does not continue the log time. */
+  private static final int MIN_DETACHED_REPORT_COUNT = 16;
 
   /** The time of a record, and the record unless it has been emitted. A stored form. */
   record Entry(long time, @Nullable HeldRecord record) {}
 
-  /**
-   * What the filter knows besides its run and its {@link StepHistory}. A stored form.
-   *
-   * @param refutations unused; releases up to 0.4.0 counted refuted runs
-   * @param provisionalTime unused; release 0.3.0 stored a jump that the wall clock could confirm
-   */
-  record Evidence(Cadence cadence, Refutations refutations, long provisionalTime) {
-    static final Evidence NONE = new Evidence(Cadence.NONE, new Refutations(0, 0, 0, 0), NO_TIME);
-  }
-
-  /** A stored form. */
-  record Refutations(int runCount, long firstTime, long lastTime, long jumpSurplus) {}
+  final JumpLimits limits;
 
   private final SourcePartition partition;
   private final JumpSettings settings;
   private JumpRun run;
-  private StepHistory history = StepHistory.EMPTY;
-  private Cadence cadence = Cadence.NONE;
-
-  /** For the status: the last refuted jump that was plausible, and the log time before it. */
-  private long refutedTime = Times.END;
-
-  private long refutedLogTime;
 
   TimeJumpFilter(SourcePartition partition, JumpSettings settings) {
     this.partition = partition;
     this.settings = settings;
+    this.limits = new JumpLimits(partition, settings);
     this.run = new JumpRun(settings);
   }
 
@@ -65,34 +48,22 @@ final class TimeJumpFilter {
     // Behind a held jump, the limit must be the one that a restore of the run applies.
     long maxStep =
         settings.rules().holdsJumpRecords() && !run.isEmpty()
-            ? settings.minJumpMillis()
-            : findMaxStep();
+            ? limits.findMinStep()
+            : limits.findMaxStep();
     return partition.logTime == Times.UNKNOWN
         ? settings.confirmsJumps()
         : partition.clampTime(time) > Times.addMillis(partition.logTime, maxStep);
   }
 
-  private long findMaxStep() {
-    return history.findMaxStep(partition.logTime, settings);
-  }
-
-  StepHistory getHistory() {
-    return history;
-  }
-
   void restoreHistory(StepHistory stored) {
-    history = stored.withFirstTime(NO_TIME);
+    limits.restoreHistory(stored.withFirstTime(NO_TIME));
     if (stored.firstTime() != NO_TIME) {
       addEntry(new Entry(stored.firstTime(), null));
     }
   }
 
-  Evidence getEvidence() {
-    return new Evidence(cadence, Evidence.NONE.refutations(), NO_TIME);
-  }
-
-  void restoreEvidence(Evidence stored) {
-    cadence = stored.cadence();
+  long findMaxLead() {
+    return limits.findMaxLead();
   }
 
   List<Entry> getRun() {
@@ -136,14 +107,15 @@ final class TimeJumpFilter {
     long clamped = partition.clampTime(time);
     // A jump that this record contradicts may still be refuted, and so cannot make it late.
     long confirmedLogTime =
-        run.getMaxJumpTime() <= Times.addMillis(clamped, findMaxStep()) && !contradictsRun(clamped)
+        run.getMaxJumpTime() <= Times.addMillis(clamped, limits.findMaxStep())
+                && !contradictsRun(clamped)
             ? Math.max(clamped, run.getMaxJumpTime())
             : clamped;
     addEntry(new Entry(time, null));
     if (jump) {
       return Math.max(partition.logTime, confirmedLogTime);
     }
-    return time == NO_TIME && !run.isEmpty() && isPlausible(run.getMinJumpTime())
+    return time == NO_TIME && !run.isEmpty() && limits.isPlausible(run.getMinJumpTime())
         ? run.getMinJumpTime()
         : partition.logTime;
   }
@@ -174,7 +146,7 @@ final class TimeJumpFilter {
           entries.get(index),
           questioned
               && partition.logTime != Times.UNKNOWN
-              && time > Times.addMillis(partition.logTime, settings.minJumpMillis()));
+              && time > Times.addMillis(partition.logTime, limits.findMinStep()));
     }
   }
 
@@ -186,7 +158,7 @@ final class TimeJumpFilter {
   private void addEntry(Entry entry, boolean staysJump) {
     long time = entry.time() == NO_TIME ? NO_TIME : partition.clampTime(entry.time());
     if (isJump(time) || (staysJump && settings.confirmsJumps())) {
-      run.addJump(entry, time, partition.logTime == Times.UNKNOWN);
+      run.addJump(entry, time, partition.logTime == Times.UNKNOWN, limits);
       decideExtendedRun();
     } else if (run.isEmpty()) {
       advanceLogTime(time);
@@ -202,7 +174,7 @@ final class TimeJumpFilter {
         run.isEmpty()
                 && partition.logTime != Times.UNKNOWN
                 && partition.logTime != partition.imposedTime
-                && (history.isComplete() || !settings.confirmsJumps())
+                && (limits.getHistory().isComplete() || !settings.confirmsJumps())
             ? computeMinFilteredTime()
             : NO_TIME;
   }
@@ -222,7 +194,7 @@ final class TimeJumpFilter {
 
   /** Advances the log time to a {@code time} that needs no confirmation. */
   void advanceTrustedTime(long time) {
-    confirmRunThrough(Times.addMillis(time, findMaxStep()));
+    confirmRunThrough(Times.addMillis(time, limits.findMaxStep()));
     advanceLogTime(time);
   }
 
@@ -231,14 +203,14 @@ final class TimeJumpFilter {
    */
   void advanceIdleTime(long time) {
     confirmRunThrough(time);
-    Cadence ownCadence = cadence;
+    JumpLimits.Evidence ownEvidence = limits.getEvidence();
     if (partition.logTime < partition.clampTime(time)) {
       advanceLogTime(time);
       partition.markImposedTime();
     }
     if (!run.isEmpty()) {
       // The steps of the idle time must not make an undecided jump plausible.
-      cadence = ownCadence;
+      limits.restoreEvidence(ownEvidence);
     }
   }
 
@@ -247,11 +219,9 @@ final class TimeJumpFilter {
     confirmRunThrough(Times.END);
   }
 
-  /** Returns the time of the lowest jump that the log time waits for, or {@link Times#END}. */
+  /** Returns the time of the lowest undecided jump, or {@link Times#END}. */
   long getMinJumpTime() {
-    return run.isEmpty() && partition.logTime == refutedLogTime
-        ? refutedTime
-        : run.getMinJumpTime();
+    return run.getMinJumpTime();
   }
 
   /** Returns the time of the highest undecided jump, or {@link Times#UNKNOWN}. */
@@ -267,7 +237,7 @@ final class TimeJumpFilter {
     while (!run.isEmpty()
         && (partition.logTime != Times.UNKNOWN || run.findStreakTime() != Times.END)
         && run.getMinJumpTime() <= time
-        && isPlausible(run.getMinJumpTime())) {
+        && limits.isPlausible(run.getMinJumpTime())) {
       forceDecision(time);
     }
   }
@@ -282,14 +252,15 @@ final class TimeJumpFilter {
   private void forceDecision(long time) {
     if (!run.isContested()) {
       confirmRun(run.getMinJumpTime());
-    } else if (outweighsStoppedClock(time)) {
-      confirmContestedJumps();
-    } else if (run.findStreakTime() <= Math.min(time, Times.END - 1)) {
+    } else if (!run.isRefuted() && run.findStreakTime() <= Math.min(time, Times.END - 1)) {
       confirmRun(run.findStreakTime());
     } else {
-      // No streak will come, so a majority of plausible jumps outweighs a stopped clock.
+      // No streak will come, so a majority of plausible jumps outweighs a delayed record.
       long firstTime = run.getEntries().getFirst().time();
-      boolean outweighs = run.outnumbersRecordsThrough(partition.logTime) && isPlausible(firstTime);
+      boolean outweighs =
+          run.outnumbersRecordsThrough(partition.logTime)
+              && limits.isPlausible(firstTime)
+              && firstTime <= run.getMinJumpTime();
       decideRun(outweighs ? Math.min(firstTime, time) : time, Times.UNKNOWN);
     }
   }
@@ -298,16 +269,14 @@ final class TimeJumpFilter {
   private void interruptRun(Entry entry, long time) {
     boolean holds = settings.rules().holdsJumpRecords();
     boolean advances = time > partition.logTime;
-    run.endStreak(!advances && isPlausible(run.getMaxJumpTime()));
+    run.endStreak(time, partition.logTime);
     if (holds && !contradictsRun(time)) {
       run.addSupportingEntry(entry);
     } else {
       run.addContradictingEntry(entry, time);
     }
     // A refutation waits for evidence only if it can reject a record, or discard a streak.
-    if (run.isRefuted() || (advances && !holds)) {
-      refutedTime = isPlausible(run.getMinJumpTime()) ? run.getMinJumpTime() : Times.END;
-      refutedLogTime = partition.logTime;
+    if ((run.isRefuted() && !limits.isPlausible(run.getContestedClock())) || (advances && !holds)) {
       decideRun(Times.UNKNOWN, Times.UNKNOWN);
     } else {
       decideExtendedRun();
@@ -320,28 +289,12 @@ final class TimeJumpFilter {
       partition.advanceLogTime(time);
     }
     if (partition.logTime != previousTime && settings.confirmsJumps()) {
-      history = history.addStep(previousTime, partition.logTime, settings);
-      cadence = cadence.addStep(previousTime, partition.logTime, settings);
+      limits.addStep(previousTime);
     }
   }
 
   private boolean contradictsRun(long time) {
     return time < Times.subtractMillis(run.getMaxJumpTime(), settings.disorderMillis());
-  }
-
-  /** Returns how far the partition's reporting interval can put a record ahead of the log time. */
-  long findMaxLead() {
-    long intervalMillis =
-        Math.max(
-            cadence.findIntervalMillis(partition.logTime, settings),
-            history.isComplete() ? 0 : INITIAL_INTERVAL_MILLIS);
-    return Times.addMillis(
-        settings.latenessMillis(), (long) ((double) MIN_CONFIRMATION_COUNT * intervalMillis));
-  }
-
-  private boolean isPlausible(long jumpTime) {
-    return partition.logTime == Times.UNKNOWN
-        || jumpTime <= Times.addMillis(partition.logTime, findMaxLead());
   }
 
   private boolean isFarBehind(long time, long logTime) {
@@ -352,9 +305,7 @@ final class TimeJumpFilter {
   /** Decides or releases the run if its last entry has made that due. */
   private void decideExtendedRun() {
     long streakTime = run.findStreakTime();
-    if ((run.isConfirmed() || run.isFull()) && outweighsStoppedClock(streakTime)) {
-      confirmContestedJumps();
-    } else if (run.isConfirmed()) {
+    if (run.isConfirmed()) {
       confirmRun(Math.min(streakTime, run.getMinJumpTime()));
     } else if (run.mustReleaseFirstRecords()) {
       long logTime = Times.UNKNOWN;
@@ -369,33 +320,9 @@ final class TimeJumpFilter {
       confirmRun(run.getMinJumpTime());
     } else if (run.isFull() && !run.awaitsDecision()) {
       // The number of late records is no evidence, so the run stays.
-      emitRun(run.getEntries().size(), Times.UNKNOWN, Times.END);
+      emitRun(run.getEntries().size(), _ -> false, Times.UNKNOWN, Times.END);
       run.discardRecords(time -> isFarBehind(time, partition.logTime));
     }
-  }
-
-  /**
-   * Returns true if the contested jumps up to {@code maxTime} continue the reporting interval, and
-   * rejecting them would lose no fewer records than a stopped clock has written between them.
-   */
-  private boolean outweighsStoppedClock(long maxTime) {
-    if (!settings.rules().holdsJumpRecords()) {
-      return false;
-    }
-    LongSummaryStatistics jumps = run.summarizeContestedTimes(true, maxTime);
-    LongSummaryStatistics others = run.summarizeContestedTimes(false, Times.END);
-    return jumps.getCount() >= Math.max(MIN_CONFIRMATION_COUNT, others.getCount())
-        && others.getMax() <= partition.logTime
-        && isPlausible(jumps.getMin())
-        && (settings.rules().keepsLogTimeOrder() || !isPlausible(jumps.getMax()));
-  }
-
-  /** Confirms the lowest contested jump, and adds all entries again. */
-  private void confirmContestedJumps() {
-    List<Entry> entries = run.getEntries();
-    advanceLogTime(run.summarizeContestedTimes(true, Times.END).getMin());
-    run = new JumpRun(settings);
-    replayEntries(entries, false);
   }
 
   private void confirmRun(long time) {
@@ -412,6 +339,7 @@ final class TimeJumpFilter {
   private void decideRun(long reachedTime, long confirmedTime) {
     List<Entry> entries = run.getEntries();
     int length = run.getContestedLength();
+    RunningClock clock = findCredibleClock(confirmedTime);
     // A deletion that only contradicted jumps precede must not take the confirmed time.
     long maxValidTime = Times.addMillis(confirmedTime, settings.disorderMillis());
     while (run.awaitsDecision()
@@ -422,55 +350,108 @@ final class TimeJumpFilter {
             || partition.clampTime(entries.get(length).time()) > maxValidTime)) {
       length++;
     }
+    boolean confirmsAll =
+        (confirmedTime != Times.UNKNOWN && run.confirmsEarlierStreak())
+            || (clock.isEstablished() && clock.lastTime() <= maxValidTime);
+    IntPredicate isReached = index -> isReachedJump(index, reachedTime, confirmsAll);
+    boolean sorted = settings.rules().keepsLogTimeOrder();
     long nextTime = confirmedTime;
-    for (int index = 0; index < length && settings.rules().keepsLogTimeOrder(); index++) {
-      // Log times must not decrease, so the records that contradict a reached jump are late.
-      if (isReachedJump(index, reachedTime)) {
-        nextTime = entries.get(index).time();
-        length = index;
+    if (confirmsAll
+        ? needsOrderedLogTimes()
+        : sorted && run.getInterruptionCount() < MIN_CONFIRMATION_COUNT) {
+      // The log time advances at the first reached jump, which makes its interruptions late.
+      for (int index = 0; index < length; index++) {
+        if (isReached.test(index)) {
+          nextTime = entries.get(index).time();
+          length = index;
+        }
       }
     }
     long refutingTime =
         Math.min(
             run.getMinContradictingTime(),
             confirmedTime == Times.UNKNOWN ? Times.END : confirmedTime);
-    emitRun(length, reachedTime, refutingTime);
+    emitRun(length, sorted ? _ -> false : isReached, clock.lastTime(), refutingTime);
+    if (!sorted) {
+      limits.retainClock(clock);
+    }
     advanceLogTime(nextTime);
     run = new JumpRun(settings);
     replayEntries(entries.subList(length, entries.size()), false);
   }
 
+  /** Returns false if both the jumps and the records between them can keep their own times. */
+  private boolean needsOrderedLogTimes() {
+    return settings.rules().keepsLogTimeOrder() || run.awaitsDecision();
+  }
+
   /**
-   * Returns true if that entry is a jump which the log has reached at {@code reachedTime}. It must
-   * be nearer to that than to the log time, unless it makes no record at that time late.
+   * Returns the clock of the contested jumps if they may be the correct records. Fails the job if
+   * no decision is safe for both them and the records between them.
    */
-  private boolean isReachedJump(int index, long reachedTime) {
+  private RunningClock findCredibleClock(long confirmedTime) {
+    RunningClock clock = run.getContestedClock();
+    boolean undecided = confirmedTime == Times.UNKNOWN;
+    boolean credible =
+        undecided
+            ? clock.reportCount() >= MIN_DETACHED_REPORT_COUNT && !run.isRefuted()
+            : (clock.isEstablished() || run.confirmsEarlierStreak())
+                && clock.firstTime() <= confirmedTime;
+    if (!credible && !limits.isPlausible(clock)) {
+      return RunningClock.NONE;
+    }
+    if (undecided
+        && clock.isEstablished()
+        && !settings.declaresMaxJump()
+        && needsOrderedLogTimes()) {
+      throw new IllegalStateException(
+          "partition=%d alternates between records at logTime=%d and jumps from time=%d to time=%d, so one of the two groups is misdated. If a clock has stopped, give the source's EventTime a withMaxJump that covers the reporting interval and the first jump, of %d ms. To reject the jumps, give it a lower one. A failing job accepts an update"
+              .formatted(
+                  partition.index,
+                  partition.logTime,
+                  clock.firstTime(),
+                  clock.lastTime(),
+                  clock.firstTime() - partition.logTime));
+    }
+    return clock;
+  }
+
+  /**
+   * Returns true if that entry is a jump which the log has reached at {@code reachedTime}. Unless
+   * {@code confirmsAll}, it must be nearer to that than to the log time, or make no record late.
+   */
+  private boolean isReachedJump(int index, long reachedTime, boolean confirmsAll) {
     long time = partition.clampTime(run.getEntries().get(index).time());
     long leadMillis = time - partition.logTime;
     return run.isJumpIndex(index)
         && time <= Times.addMillis(reachedTime, settings.disorderMillis())
-        && (leadMillis <= settings.maxDelayMillis()
+        && (confirmsAll
+            || leadMillis <= settings.maxDelayMillis()
             || Times.subtractMillis(reachedTime, leadMillis) < time);
   }
 
   /** Returns the highest time of a jump that a pause or the reporting interval explains. */
   private long findMaxOwnTime() {
     long maxPauseMillis =
-        run.getJumpCount() < MIN_CONFIRMATION_COUNT ? findMaxStep() : settings.getMaxJumpMillis();
-    return Times.addMillis(partition.logTime, Math.max(maxPauseMillis, findMaxLead()));
+        run.getJumpCount() < MIN_CONFIRMATION_COUNT
+            ? limits.findMaxStep()
+            : settings.getMaxJumpMillis();
+    return Times.addMillis(partition.logTime, Math.max(maxPauseMillis, limits.findMaxLead()));
   }
 
   /**
    * Emits the held records among the first {@code length} entries of an unconfirmed run. A jump
-   * keeps its time as its log time if the log has reached it, or if a pause or the reporting
-   * interval explains it. Any other jump gets the partition's lower log time, and so is rejected.
+   * keeps its time as its log time if the log has reached it, or if a pause, the reporting interval
+   * or a clock that has run to {@code clockTime} explains it. Any other jump gets the partition's
+   * lower log time, and so is rejected.
    *
    * @param refutingTime the time of the lowest contradicting record, or {@link Times#END}. A record
    *     without a time takes none from the jumps that it contradicts.
    */
-  private void emitRun(int length, long reachedTime, long refutingTime) {
+  private void emitRun(int length, IntPredicate isReached, long clockTime, long refutingTime) {
     long logTime = partition.logTime;
-    long maxOwnTime = settings.rules().keepsLogTimeOrder() ? logTime : findMaxOwnTime();
+    long maxOwnTime =
+        settings.rules().keepsLogTimeOrder() ? logTime : Math.max(findMaxOwnTime(), clockTime);
     long maxValidTime =
         Math.min(maxOwnTime, Times.addMillis(refutingTime, settings.disorderMillis()));
     long validTime = logTime;
@@ -480,7 +461,7 @@ final class TimeJumpFilter {
       if (entry.time() == NO_TIME) {
         emitEntry(entry, run.needsLogTimeOrder(entry) ? logTime : validTime);
       } else if (run.isJumpIndex(index)) {
-        boolean reached = isReachedJump(index, reachedTime);
+        boolean reached = isReached.test(index);
         validTime = reached || time <= maxValidTime ? Math.max(validTime, time) : validTime;
         emitEntry(entry, reached || time <= maxOwnTime ? Math.max(logTime, time) : logTime);
       } else {

@@ -37,6 +37,7 @@ final class TimeJumpFilterTest {
                   5_000,
                   5_000,
                   0,
+                  false,
                   (_, _, _) -> {}),
               0)
           .jumps;

@@ -10,12 +10,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Follows each publication with all the later chunks that the runtime's announcements permit. */
-final class SimulatedPipeline implements PipelinedWriter {
+class SimulatedPipeline implements PipelinedWriter {
   private final SinkWriter writer;
   private final NavigableMap<Long, byte[]> announced = new TreeMap<>();
   private final NavigableMap<Long, byte[]> unconfirmedChunks;
-  private long committedSequence;
-  private long publishedSequence;
+  long committedSequence;
+  long publishedSequence;
 
   /** {@code unconfirmedChunks} holds each chunk published ahead, until a call for it succeeds. */
   SimulatedPipeline(SinkWriter writer, NavigableMap<Long, byte[]> unconfirmedChunks) {

@@ -281,9 +281,12 @@ final class SimulatedSink implements Sink<String> {
           public void close() {}
         };
     shard.unconfirmedChunks.clear();
-    return pipelineFilter.test(epoch + shardIndex)
+    if (!pipelineFilter.test(epoch + shardIndex)) {
+      return writer;
+    }
+    return (epoch + shardIndex) % 4 == 0
         ? new SimulatedPipeline(writer, shard.unconfirmedChunks)
-        : writer;
+        : new SimulatedIncrementalWriter(writer, shard.unconfirmedChunks, queue, faults);
   }
 
   /** Returns the progress under the job name of {@code context}, or null. */

@@ -3,7 +3,7 @@ package io.weir.connector.kafka.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.connector.ConnectorContext;
-import io.weir.api.connector.PipelinedWriter;
+import io.weir.api.connector.IncrementalWriter;
 import io.weir.api.connector.RecordDiverter;
 import io.weir.api.connector.RecordDiverter.RefusedRecord;
 import io.weir.api.connector.RecordRefusedException;
@@ -13,6 +13,7 @@ import io.weir.connector.kafka.client.ClientSettings;
 import io.weir.connector.kafka.client.TopicDefinition;
 import io.weir.connector.kafka.client.TopicNames;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,12 @@ import org.apache.kafka.common.utils.Timer;
  * attempt wrote that. It reads before the fence too, since an attempt that returns from a network
  * partition would otherwise abort its successor's transactions.
  */
-public final class ShardWriter implements PipelinedWriter {
+public final class ShardWriter implements IncrementalWriter {
   /** How long committed chunks wait for the checkpoint of later ones in their transaction. */
   private static final long MAX_COMMIT_WAIT_MILLIS = 100;
+
+  /** How long a call without a timeout of its own writes uncommitted chunks. */
+  private static final Duration DEFAULT_WRITE_TIMEOUT = Duration.ofSeconds(1);
 
   private interface Operation {
     void runOperation() throws IOException;
@@ -54,7 +58,7 @@ public final class ShardWriter implements PipelinedWriter {
   private final OutputLog outputLog;
   private final ChunkWriter chunkWriter;
 
-  /** The known chunks that are not published, by sequence. */
+  /** The known chunks that are neither published nor prepared, by sequence. */
   private final NavigableMap<Long, byte[]> chunks = new ConcurrentSkipListMap<>();
 
   private final AtomicLong committedSequence = new AtomicLong();
@@ -166,19 +170,41 @@ public final class ShardWriter implements PipelinedWriter {
 
   @Override
   public void prepareChunks(List<byte[]> staged, long lastSequence) throws IOException {
+    var _ = appendChunks(staged, lastSequence, DEFAULT_WRITE_TIMEOUT);
+  }
+
+  /** Keeps no chunk. If the transaction aborts, a publication passes them again. */
+  @Override
+  public boolean appendChunks(List<byte[]> staged, long lastSequence, Duration timeout)
+      throws IOException {
+    if (lastSequence - staged.size() > writtenSequence) {
+      return false;
+    }
     acceptChunks(staged, lastSequence);
-    executeOperation(() -> writeTransaction(lastSequence));
+    if (publishedSequence < writtenSequence && writtenSequence < lastSequence) {
+      limitSequence = Math.max(limitSequence, lastSequence);
+    }
+    executeOperation(() -> writeTransaction(lastSequence, timeout));
+    chunks.headMap(lastSequence, true).clear();
+    return writtenSequence >= lastSequence;
+  }
+
+  @Override
+  public void discardChunks() throws IOException {
+    executeOperation(this::abortTransaction);
   }
 
   /** Commits a prefix of {@code staged} whenever the rest would make its transaction long. */
   @Override
   public void publishChunks(List<byte[]> staged, long lastSequence) throws IOException {
+    publishedSequence = Math.max(publishedSequence, lastSequence - staged.size());
+    writtenSequence = Math.max(writtenSequence, publishedSequence);
     acceptChunks(staged, lastSequence);
     committedSequence.accumulateAndGet(lastSequence, Math::max);
     executeOperation(
         () -> {
           while (publishedSequence < lastSequence) {
-            writeTransaction(lastSequence);
+            writeTransaction(lastSequence, DEFAULT_WRITE_TIMEOUT);
             if (awaitCheckpoint()) {
               commitTransaction();
             } else {
@@ -260,13 +286,12 @@ public final class ShardWriter implements PipelinedWriter {
       chunks.put(++sequence, chunk);
     }
     acceptedSequence = lastSequence;
-    publishedSequence = Math.max(publishedSequence, lastSequence - staged.size());
-    writtenSequence = Math.max(writtenSequence, publishedSequence);
     chunks.headMap(publishedSequence, true).clear();
   }
 
   /** Finishes the writes of the open transaction, or of a new one up to {@code lastSequence}. */
-  private void writeTransaction(long lastSequence) throws IOException {
+  private void writeTransaction(long lastSequence, Duration timeout) throws IOException {
+    long deadlineMillis = Time.SYSTEM.hiResClockMs() + timeout.toMillis();
     if (writtenSequence == publishedSequence && writtenSequence < lastSequence) {
       boolean lingers = !permitsStart();
       transactions.pollUntil(this::permitsStart);
@@ -274,7 +299,7 @@ public final class ShardWriter implements PipelinedWriter {
       beginTransaction(lingers ? Math.max(lastSequence, committedSequence.get()) : lastSequence);
     }
     if (limitSequence > 0) {
-      while (hasChunkWithinLimit() && awaitNextWrite()) {
+      while (hasChunkWithinLimit() && awaitNextWrite(deadlineMillis)) {
         pacing.continueWrites();
         writeNextChunks();
       }
@@ -289,13 +314,14 @@ public final class ShardWriter implements PipelinedWriter {
   }
 
   /** Returns false if the open transaction should end instead. */
-  private boolean awaitNextWrite() throws IOException {
+  private boolean awaitNextWrite(long deadlineMillis) throws IOException {
     if (pacing.permitsContinuation()) {
       transactions.awaitEarlierWrites();
     } else {
       transactions.awaitWrites();
     }
-    return pacing.admitsWrite(committedSequence.get() >= writtenSequence);
+    return pacing.admitsWrite(committedSequence.get() >= writtenSequence)
+        && Time.SYSTEM.hiResClockMs() < deadlineMillis;
   }
 
   private boolean permitsStart() {
@@ -328,6 +354,11 @@ public final class ShardWriter implements PipelinedWriter {
   /** Meanwhile begins the next transaction, as soon as it has a chunk. */
   private void commitTransaction() throws IOException {
     long sequence = writtenSequence;
+    if (sequence <= publishedSequence || sequence > committedSequence.get()) {
+      throw new IllegalStateException(
+          "writtenSequence=%d must exceed publishedSequence=%d and not committedSequence=%d"
+              .formatted(sequence, publishedSequence, committedSequence.get()));
+    }
     transactions.startCommit();
     if (!transactions.awaitCommit(
         () -> hasNextChunk() && transactions.permitsOverlap() && permitsStart())) {
@@ -356,6 +387,7 @@ public final class ShardWriter implements PipelinedWriter {
   }
 
   private void writeNextChunks() throws IOException {
+    pacing.startWrite();
     var selected = new ArrayList<byte[]>();
     for (long totalBytes = 0; hasChunkWithinLimit(); writtenSequence++) {
       byte[] chunk = requireNonNull(chunks.get(writtenSequence + 1));

@@ -18,14 +18,17 @@ final class TransactionPacing {
   private static final int MAX_COMMITTABLE_MILLIS = 120;
 
   private final BrokerClient client;
+  private final long maxMillis;
   private final long targetMillis;
   private int writeBytes = MIN_WRITE_BYTES;
   private long startMillis;
+  private long writeStartMillis;
   private long startThrottleCount;
 
   TransactionPacing(BrokerClient client, int timeoutMillis) {
     this.client = client;
-    targetMillis = Math.min(MAX_TARGET_MILLIS, timeoutMillis / 8);
+    maxMillis = timeoutMillis / 8;
+    targetMillis = Math.min(MAX_TARGET_MILLIS, maxMillis);
   }
 
   /** Returns the size that a write exceeds only if it has a single chunk. */
@@ -38,6 +41,10 @@ final class TransactionPacing {
     startThrottleCount = client.getThrottleCount();
   }
 
+  void startWrite() {
+    writeStartMillis = Time.SYSTEM.hiResClockMs();
+  }
+
   /** Returns true if writes may overlap, and oblige the transaction to take one more chunk. */
   boolean permitsContinuation() {
     return writeBytes == MAX_WRITE_BYTES;
@@ -47,12 +54,12 @@ final class TransactionPacing {
   boolean admitsWrite(boolean committable) {
     return !wasThrottled()
         && getElapsedMillis()
-            < (committable ? Math.min(MAX_COMMITTABLE_MILLIS, targetMillis) : targetMillis);
+            < (committable ? Math.min(MAX_COMMITTABLE_MILLIS, maxMillis) : maxMillis);
   }
 
-  /** Lets the next write of a transaction be larger, if the earlier ones were quick. */
+  /** Lets the next write of a transaction be larger, if the previous one was quick. */
   void continueWrites() {
-    if (getElapsedMillis() < targetMillis / GROWTH_FACTOR) {
+    if (getWriteMillis() < targetMillis / GROWTH_FACTOR) {
       writeBytes = Math.min(MAX_WRITE_BYTES, writeBytes * GROWTH_FACTOR);
     }
   }
@@ -60,7 +67,7 @@ final class TransactionPacing {
   /** Adapts the size of writes once those of a transaction are acknowledged. */
   void finishWrites() {
     writeBytes =
-        wasThrottled() || getElapsedMillis() > 2 * targetMillis
+        wasThrottled() || getWriteMillis() > targetMillis
             ? Math.max(MIN_WRITE_BYTES, writeBytes / GROWTH_FACTOR)
             : Math.min(MAX_WRITE_BYTES, writeBytes * GROWTH_FACTOR);
   }
@@ -71,5 +78,9 @@ final class TransactionPacing {
 
   long getElapsedMillis() {
     return Time.SYSTEM.hiResClockMs() - startMillis;
+  }
+
+  private long getWriteMillis() {
+    return Time.SYSTEM.hiResClockMs() - writeStartMillis;
   }
 }

@@ -50,6 +50,7 @@ record KafkaBenchmark(String servers, Admin admin) {
           case "sink" -> new SinkBenchmark(benchmark).measureClients();
           case "markers" -> new SinkBenchmark(benchmark).measureSharedQueue();
           case "burst" -> new BurstBenchmark(benchmark).measureClients();
+          case "close" -> new CloseBenchmark(benchmark).measureClose();
           case "edge" -> new EdgeBenchmark(benchmark).measureClients();
           default -> throw new IllegalArgumentException("unknown part " + arguments[1]);
         }

@@ -3,12 +3,14 @@ package io.weir.connector.kafka.sink;
 import static io.weir.connector.kafka.TestSinks.createContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.api.connector.IncrementalWriter;
 import io.weir.api.connector.PipelinedWriter;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.SharedBroker;
 import io.weir.connector.kafka.TestKafka;
 import io.weir.connector.kafka.TestSinks;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -36,6 +38,7 @@ final class SinkPipelineTest {
 
   private static final int PARTITION_COUNT = 3;
   private static final int KEY_COUNT = 7;
+  private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(1);
 
   private final TestKafka kafka = BROKER.getKafka();
   private final String topic = kafka.createTopic(PARTITION_COUNT);
@@ -107,6 +110,75 @@ final class SinkPipelineTest {
     }
   }
 
+  @Test
+  void commitsAppendedChunksThatThePublicationDoesNotRepeat() throws IOException {
+    try (IncrementalWriter writer = openWriter()) {
+      assertThat(writer.appendChunks(createChunks(0, 5), 5, WRITE_TIMEOUT)).isTrue();
+      writer.confirmPublication();
+      assertThat(writer.appendChunks(createChunks(5, 9), 9, WRITE_TIMEOUT)).isTrue();
+      assertThat(writer.appendChunks(createChunks(10, 12), 12, WRITE_TIMEOUT)).isFalse();
+      writer.announceCommit(12);
+      writer.publishChunks(createChunks(0, 1), 1);
+
+      assertThat(writer.getPublishedSequence()).isEqualTo(9);
+      assertOutput(9);
+    }
+  }
+
+  @Test
+  void leavesNoTransactionOpenAfterItDiscardsChunks() throws IOException {
+    try (IncrementalWriter writer = openWriter()) {
+      writer.publishChunks(createChunks(0, 1), 1);
+      assertThat(writer.appendChunks(createChunks(1, 9), 9, WRITE_TIMEOUT)).isTrue();
+      writer.discardChunks();
+
+      assertThat(kafka.describeTransactions(topic))
+          .noneMatch(transaction -> transaction.state() == TransactionState.ONGOING);
+      assertOutput(1);
+      writer.publishChunks(createChunks(1, 9), 9);
+      assertOutput(9);
+    }
+  }
+
+  /** Each checkpoint is appended in parts, and is then committed, discarded or left to a claim. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void publishesAppendedChunksOnce(long seed) throws IOException {
+    var random = new Random(seed);
+    IncrementalWriter writer = openWriter();
+    long committed = 0;
+    for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
+      long appended = committed;
+      for (int count = random.nextInt(4); count > 0; count--) {
+        long last = appended + 1 + random.nextInt(4);
+        assertThat(writer.appendChunks(createChunks(appended, last), last, WRITE_TIMEOUT)).isTrue();
+        appended = last;
+      }
+      switch (random.nextInt(6)) {
+        case 0 -> writer.discardChunks();
+        case 1 -> writer.confirmPublication();
+        case 2 -> {
+          IncrementalWriter successor = openWriter();
+          writer.close();
+          writer = successor;
+        }
+        default -> {}
+      }
+      assertThat(writer.getPublishedSequence()).isEqualTo(committed);
+      committed = appended + random.nextInt(3);
+      if (random.nextBoolean()) {
+        announceChunks(writer, committed + 1);
+      }
+      writer.announceCommit(committed);
+      for (long sequence; (sequence = writer.getPublishedSequence()) < committed; ) {
+        writer.publishChunks(createChunks(sequence, sequence + 1), sequence + 1);
+      }
+    }
+    writer.close();
+
+    assertOutput(committed);
+  }
+
   /** Writers of one attempt fence each other at arbitrary points, also inside their openings. */
   @Test
   void publishesEachChunkOnceAmongCompetingWriters() throws Exception {
@@ -138,8 +210,8 @@ final class SinkPipelineTest {
     }
   }
 
-  private PipelinedWriter openWriter() throws IOException {
-    return (PipelinedWriter) TestSinks.openWriter(sink, createContext(1, 1));
+  private IncrementalWriter openWriter() throws IOException {
+    return (IncrementalWriter) TestSinks.openWriter(sink, createContext(1, 1));
   }
 
   private void announceChunks(PipelinedWriter writer, long... sequences) {

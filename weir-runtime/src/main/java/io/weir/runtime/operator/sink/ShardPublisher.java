@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.sink;
 
 import io.weir.api.connector.FencedException;
+import io.weir.api.connector.IncrementalWriter;
 import io.weir.api.connector.PipelinedWriter;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
@@ -9,6 +10,7 @@ import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
+import io.weir.runtime.operator.sink.ChunkPreparer.Preparation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -29,8 +31,7 @@ final class ShardPublisher {
 
   private static final int FAILOVER_RETRY_COUNT = 54;
 
-  /** Outlasts a leader election. In a longer outage, no transaction stays open. */
-  private static final long MAX_PREPARED_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MIN_LOGGED_PREPARATION_BYTES = 256 * 1024;
 
   private static final long CONFIRMATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -57,6 +58,7 @@ final class ShardPublisher {
   private final long divertSequence;
   private final RefusalHandler refusals;
   private final StallMonitor stalls;
+  private final ChunkPreparer preparer;
 
   /** The last restored chunk if the previous attempt has published all of them, and otherwise 0. */
   private long confirmedBaseSequence;
@@ -72,6 +74,9 @@ final class ShardPublisher {
   private ShardOwnership ownership;
   private volatile long publishedSequence;
   private volatile long confirmedSequence;
+
+  /** The last chunk of the latest checkpoint that has committed in this attempt, or 0. */
+  private volatile long committedSequence;
 
   /** The last chunk whose id the writer's claim has stored. */
   private volatile long claimedSequence;
@@ -107,6 +112,9 @@ final class ShardPublisher {
     divertSequence = state.divertSequence();
     refusals = new RefusalHandler(context, shard, divertSequence);
     stalls = new StallMonitor(context);
+    preparer =
+        new ChunkPreparer(
+            context.scheduler(), expired -> executeCall(() -> expirePreparation(expired)));
     restoredState = state;
     mailbox = new Mailbox(context.scheduler()::executeBlocking);
   }
@@ -124,12 +132,19 @@ final class ShardPublisher {
     executeCall(() -> attemptPublication(chunks));
   }
 
+  /** Returns true if a preparation may take several requests. */
+  boolean isIncremental() {
+    return writer instanceof IncrementalWriter;
+  }
+
   /**
-   * Lets an idle writer prepare those {@code chunks} that follow {@code committedSequence}. They
-   * must belong to one checkpoint, and fit in one publication.
+   * Lets a writer that has published all committed chunks prepare those of {@code request}. One
+   * call of the writer takes several requests only within {@code maxBytes}.
    */
-  void prepareChunks(ChunkRange chunks, long committedSequence) {
-    executeCall(() -> attemptPreparation(chunks, committedSequence));
+  void prepareChunks(ChunkPreparer.Request request, long maxBytes) {
+    preparer.addRequest(request);
+    executeCall(
+        () -> attemptPreparation(preparer.takeRequests(request, isIncremental() ? maxBytes : 0)));
   }
 
   /** Confirms the publications so far without the usual delay. */
@@ -191,6 +206,7 @@ final class ShardPublisher {
   }
 
   void announceCommit(long sequence) {
+    committedSequence = sequence;
     if (sequence > announcedSequence && writer instanceof PipelinedWriter pipelined) {
       announcedSequence = sequence;
       pipelined.announceCommit(sequence);
@@ -221,40 +237,55 @@ final class ShardPublisher {
         .scheduleAction(TimeUnit.MILLISECONDS.toNanos(backoffMillis), () -> publishChunks(chunks));
   }
 
-  private void attemptPreparation(ChunkRange chunks, long committedSequence) {
-    long lastSequence = chunks.lastSequence();
+  private void attemptPreparation(List<ChunkPreparer.Request> requests) {
+    if (requests.isEmpty()) {
+      return;
+    }
     try {
+      // After the commit, the publication writes the rest.
       if (!closed
-          && writer != null
-          && committedSequence == publishedSequence
-          && lastSequence <= claimedSequence
+          && writer instanceof SinkWriter current
+          && requests.getFirst().committedSequence() == publishedSequence
+          && committedSequence <= publishedSequence
+          && requests.getLast().range().lastSequence() <= claimedSequence
           && barrier.isPassed()) {
-        writer.prepareChunks(chunks.readChunksAfter(committedSequence), lastSequence);
-        context
-            .scheduler()
-            .scheduleAction(MAX_PREPARED_NANOS, () -> expirePreparation(lastSequence));
+        preparer.writeChunks(current, requests);
       }
-    } catch (IOException | RuntimeException | Error _) {
+    } catch (IOException | RuntimeException | Error exception) {
       // The publication repeats the work with a new writer, and reports an error that persists.
+      LOGGER.info(
+          "{} has failed to prepare its output: {}", shard, stalls.maskText(exception.toString()));
       closeWriter();
     }
-    chunks.releaseBlobs();
+    requests.forEach(request -> request.range().releaseBlobs());
   }
 
-  private void expirePreparation(long lastSequence) {
-    if (publishedSequence < lastSequence) {
-      executeCall(
-          () -> {
-            if (publishedSequence < lastSequence) {
-              closeWriter();
-            }
-          });
+  private void expirePreparation(Preparation expired) {
+    if (!expired.equals(preparer.getPreparation())
+        || committedSequence > expired.committedSequence()) {
+      return;
+    }
+    LOGGER.info(
+        "{} discards byteCount={} of prepared output, which has no commit after ageMillis={}",
+        shard,
+        expired.byteCount(),
+        TimeUnit.NANOSECONDS.toMillis(context.scheduler().getNanoTime() - expired.startNanos()));
+    preparer.clearPreparation();
+    try {
+      if (writer instanceof IncrementalWriter incremental) {
+        incremental.discardChunks();
+      } else {
+        closeWriter();
+      }
+    } catch (IOException | RuntimeException | Error _) {
+      closeWriter();
     }
   }
 
   private void attemptPublication(ChunkRange chunks) {
     try {
       long startNanos = context.scheduler().getNanoTime();
+      logPreparation(startNanos);
       PublicationResult result = PublicationResult.CLAIM_REQUIRED;
       while (!closed && result == PublicationResult.CLAIM_REQUIRED) {
         result = writeChunks(chunks);
@@ -277,6 +308,20 @@ final class ShardPublisher {
       failTask(exception);
     }
     chunks.releaseBlobs();
+  }
+
+  private void logPreparation(long nowNanos) {
+    if (LOGGER.isDebugEnabled()
+        && preparer.getPreparation() instanceof Preparation prepared
+        && prepared.byteCount() >= MIN_LOGGED_PREPARATION_BYTES) {
+      LOGGER.debug(
+          "prepared sink={} shard={} byteCount={} writeMicros={} idleMicros={}",
+          context.vertex().id(),
+          context.getTaskIndex(),
+          prepared.byteCount(),
+          TimeUnit.NANOSECONDS.toMicros(prepared.endNanos() - prepared.startNanos()),
+          TimeUnit.NANOSECONDS.toMicros(nowNanos - prepared.endNanos()));
+    }
   }
 
   private void completePublication(ChunkRange chunks, long startNanos) {
@@ -416,7 +461,9 @@ final class ShardPublisher {
       }
       failureCount = diverting ? 0 : failureCount;
       chunks = diverting ? chunks.subList(1, chunks.size()) : List.of();
-      publishedSequence = sequence;
+      publishedSequence =
+          current instanceof IncrementalWriter ? current.getPublishedSequence() : sequence;
+      preparer.clearPreparation();
     }
     return publishedSequence < range.lastSequence()
         ? PublicationResult.CLAIM_REQUIRED
@@ -437,6 +484,7 @@ final class ShardPublisher {
   private void closeWriter() {
     SinkWriter closing = writer;
     writer = null;
+    preparer.clearPreparation();
     try {
       if (closing != null) {
         closing.close();

@@ -31,10 +31,28 @@ public final class SinkOperator implements Operator {
   /** The disk budget for output that waits for a commit, as in a coordinator outage. */
   private static final long MAX_STAGED_BYTES = 4L << 30;
 
+  /** With a longer interval, output that is prepared before its snapshot could expire. */
+  private static final long MAX_EARLY_PREPARATION_INTERVAL_MILLIS = 500;
+
   private static final String UNCONFIRMED_SECTION = "unconfirmed-publication";
 
   /** Stored while the destination has not confirmed the published chunks up to {@code sequence}. */
   record UnconfirmedPublication(long sequence) {}
+
+  /** What the publisher does with the committed chunks. */
+  private sealed interface Publication {
+    /**
+     * A job from a savepoint claims only once it has committed, so that a job that never commits
+     * does not displace the original one.
+     */
+    record ClaimDeferred() implements Publication {}
+
+    /** All committed chunks are published. */
+    record Idle() implements Publication {}
+
+    /** The chunks up to {@code lastSequence} are being published, with retries if necessary. */
+    record Running(long lastSequence, long startNanos) implements Publication {}
+  }
 
   private final OperatorContext context;
   private final boolean reordered;
@@ -59,11 +77,13 @@ public final class SinkOperator implements Operator {
   private long committedSequence;
   private long committedCheckpointId;
 
-  /** The last chunk of the latest publication. */
-  private long publicationSequence;
+  private Publication publication = new Publication.Idle();
 
-  /** The last chunk of the latest preparation, which one publication must include whole. */
+  /** The last chunk that the publisher was asked to prepare. */
   private long preparedSequence;
+
+  /** The last chunk of the latest preparation's first request, which a publication must include. */
+  private long indivisibleSequence;
 
   /** The last chunk of the latest request for a confirmation. */
   private long confirmationSequence;
@@ -71,18 +91,10 @@ public final class SinkOperator implements Operator {
   private long backlogBytes;
   private int builderBytes;
   private long inputTime = Times.UNKNOWN;
-  private boolean publishing;
-
-  /**
-   * True until a job from a savepoint has committed. It claims only then, so that a job that never
-   * commits does not displace the original one.
-   */
-  private boolean claimDeferred;
 
   /** True while an attempt that only publishes must not end, as other shards need its claim. */
   private boolean claimAwaited;
 
-  private long publicationStartNanos;
   private Transfer published = Transfer.NONE;
   private @Nullable Runnable backlogListener;
   private boolean shuttingDown;
@@ -116,11 +128,9 @@ public final class SinkOperator implements Operator {
     backlogBytes = staged.getByteCount();
     context.signals().setShutdownHandler(this::prepareShutdown);
     boolean onlyPublishes = context.deployment().mode().isPublishing();
-    claimDeferred =
-        !onlyPublishes && context.deployment().startsFromSavepoint() && ownership.awaitsShards();
     claimAwaited = onlyPublishes && publisher.hasBarrier();
-    if (claimDeferred) {
-      publishing = true;
+    if (!onlyPublishes && context.deployment().startsFromSavepoint() && ownership.awaitsShards()) {
+      publication = new Publication.ClaimDeferred();
     } else if (!onlyPublishes || unconfirmed || claimAwaited || !state.packs().isEmpty()) {
       startPublication();
     }
@@ -153,6 +163,9 @@ public final class SinkOperator implements Operator {
                 : ChunkHeaders.CURRENT_INDEX);
         addRecord(reordered && cursor.advance() ? cursor.getValue() : cursor.readBareRecord());
       }
+    }
+    if (sequenceByCheckpoint.isEmpty()) {
+      continuePreparation();
     }
   }
 
@@ -202,14 +215,8 @@ public final class SinkOperator implements Operator {
           UnconfirmedPublication.class,
           new UnconfirmedPublication(staged.getReleasedSequence()));
     }
-    long lastSequence = staged.getLastSequence();
-    boolean earlierChunksCommitted =
-        sequenceByCheckpoint.isEmpty()
-            || sequenceByCheckpoint.lastEntry().getValue() == committedSequence;
-    if (earlierChunksCommitted && lastSequence > committedSequence) {
-      prepareChunks(lastSequence);
-    }
-    sequenceByCheckpoint.put(snapshot.getCheckpointId(), lastSequence);
+    sequenceByCheckpoint.put(snapshot.getCheckpointId(), staged.getLastSequence());
+    continuePreparation();
   }
 
   @Override
@@ -222,8 +229,7 @@ public final class SinkOperator implements Operator {
     if (!covered.isEmpty()) {
       committedSequence = Math.max(committedSequence, covered.lastEntry().getValue());
       covered.clear();
-      if (claimDeferred) {
-        claimDeferred = false;
+      if (isClaimDeferred()) {
         startPublication();
       }
       publisher.announceCommit(committedSequence);
@@ -257,7 +263,7 @@ public final class SinkOperator implements Operator {
    * unclaimed.
    */
   private void prepareShutdown(CompletableFuture<Void> result) {
-    if (claimDeferred || getStallCause() != null) {
+    if (isClaimDeferred() || getStallCause() != null) {
       result.complete(null);
       return;
     }
@@ -319,22 +325,62 @@ public final class SinkOperator implements Operator {
     return chunk;
   }
 
-  /**
-   * Lets the writer continue with the first new chunks once it has published the committed ones.
-   */
-  private void prepareChunks(long lastSequence) {
-    if (!publishing || publicationSequence >= committedSequence) {
-      ChunkRange range = staged.retainRange(lastSequence, backlogBytes + getMaxPublicationBytes());
-      preparedSequence = range.lastSequence();
-      publisher.prepareChunks(range, committedSequence);
+  private boolean isClaimDeferred() {
+    return publication instanceof Publication.ClaimDeferred;
+  }
+
+  /** Lets the writer continue with uncommitted chunks once it has published the committed ones. */
+  private void continuePreparation() {
+    boolean permitted =
+        switch (publication) {
+          case Publication.ClaimDeferred _ -> false;
+          case Publication.Idle _ -> true;
+          case Publication.Running running -> running.lastSequence() >= committedSequence;
+        };
+    if (!permitted || shuttingDown || staged.getReleasedSequence() > committedSequence) {
+      return;
     }
+    long lastSequence = findPreparableSequence();
+    long maxBytes = getMaxPublicationBytes();
+    preparedSequence = Math.max(preparedSequence, committedSequence);
+    while (preparedSequence < lastSequence
+        && (preparedSequence == committedSequence || publisher.isIncremental())) {
+      ChunkRange range = staged.retainRangeAfter(preparedSequence, lastSequence, maxBytes);
+      if (preparedSequence == committedSequence) {
+        indivisibleSequence = range.lastSequence();
+      }
+      publisher.prepareChunks(
+          new ChunkPreparer.Request(committedSequence, preparedSequence, range), maxBytes);
+      preparedSequence = range.lastSequence();
+    }
+  }
+
+  /**
+   * Returns the last chunk that is certain to commit together with the first uncommitted one.
+   * Before their snapshot, it includes only packs that may spill, and none while an earlier
+   * checkpoint may delay that snapshot.
+   */
+  private long findPreparableSequence() {
+    for (long sequence : sequenceByCheckpoint.values()) {
+      if (sequence > committedSequence) {
+        return sequence;
+      }
+    }
+    return sequenceByCheckpoint.isEmpty()
+            && publisher.isIncremental()
+            && context.deployment().plan().checkpointIntervalMillis()
+                <= MAX_EARLY_PREPARATION_INTERVAL_MILLIS
+        ? staged.getSealedSequence()
+        : committedSequence;
   }
 
   private void continuePublication() {
     backlogBytes = staged.countBytesThrough(committedSequence);
-    if (!publishing && staged.getReleasedSequence() < committedSequence) {
+    if (publication instanceof Publication.Idle
+        && staged.getReleasedSequence() < committedSequence) {
       startPublication();
     }
+    continuePreparation();
   }
 
   private long getMaxPublicationBytes() {
@@ -342,18 +388,20 @@ public final class SinkOperator implements Operator {
   }
 
   private void startPublication() {
-    publishing = true;
-    publicationStartNanos = context.scheduler().getNanoTime();
     ChunkRange range = staged.retainRange(committedSequence, getMaxPublicationBytes());
-    if (range.lastSequence() < preparedSequence) {
+    if (range.lastSequence() < indivisibleSequence) {
       range.releaseBlobs();
-      range = staged.retainRange(Math.min(committedSequence, preparedSequence), Long.MAX_VALUE);
+      range = staged.retainRange(Math.min(committedSequence, indivisibleSequence), Long.MAX_VALUE);
     }
-    publicationSequence = range.lastSequence();
+    publication = new Publication.Running(range.lastSequence(), context.scheduler().getNanoTime());
     publisher.publishChunks(range);
   }
 
   private void handlePublication(ShardOwnership current, long publishedSequence) {
+    if (!(publication instanceof Publication.Running running)) {
+      throw new IllegalStateException(
+          "publishedSequence=" + publishedSequence + " follows publication=" + publication);
+    }
     ownership = current;
     claimAwaited = false;
     long stagedBytes = staged.getByteCount();
@@ -362,8 +410,8 @@ public final class SinkOperator implements Operator {
         published.appendTransfer(
             new Transfer(
                 stagedBytes - staged.getByteCount(),
-                context.scheduler().getNanoTime() - publicationStartNanos));
-    publishing = false;
+                context.scheduler().getNanoTime() - running.startNanos()));
+    publication = new Publication.Idle();
     continuePublication();
     confirmAtEnd();
     runBacklogListener();
@@ -424,7 +472,7 @@ public final class SinkOperator implements Operator {
   }
 
   private void confirmAtEnd() {
-    if (inputTime == Times.END && builderBytes == 0 && !claimDeferred) {
+    if (inputTime == Times.END && builderBytes == 0 && !isClaimDeferred()) {
       requestConfirmation(staged.getLastSequence());
     }
   }

@@ -46,6 +46,7 @@ final class StagedChunks {
   private long byteCount;
   private long snapshotIndex;
   private long releasedSequence;
+  private long sealedSequence;
   private long lastSequence;
 
   /** Takes over a reference to each of the {@code restored} packs. May block. */
@@ -70,6 +71,11 @@ final class StagedChunks {
 
   long getLastSequence() {
     return lastSequence;
+  }
+
+  /** Returns the last chunk whose pack is no longer merged, and so may spill. */
+  long getSealedSequence() {
+    return sealedSequence;
   }
 
   long getByteCount() {
@@ -110,12 +116,20 @@ final class StagedChunks {
 
   /** Returns the first chunks, up to {@code maxSequence} and about {@code maxBytes}. */
   ChunkRange retainRange(long maxSequence, long maxBytes) {
+    return retainRangeAfter(releasedSequence, maxSequence, maxBytes);
+  }
+
+  /** Like {@link #retainRange}, without the packs that end at or before {@code afterSequence}. */
+  ChunkRange retainRangeAfter(long afterSequence, long maxSequence, long maxBytes) {
     var packs = new ArrayList<ChunkPack>();
-    long sequence = releasedSequence;
+    long sequence = afterSequence;
     long remainingBytes = maxBytes;
     for (Entry entry : entries) {
       if (sequence >= maxSequence || remainingBytes <= 0) {
         break;
+      }
+      if (entry.pack().lastSequence() <= afterSequence) {
+        continue;
       }
       entry.pack().blob().retainBlob();
       packs.add(entry.pack());
@@ -201,6 +215,7 @@ final class StagedChunks {
   /** Ends the merging of the tail, after which its blobs may spill. */
   private void sealTail() {
     streamLast(tailCount).forEach(entry -> resident.addBlob(entry.pack().blob()));
+    sealedSequence = lastSequence;
     tailCount = 0;
     tailBytes = 0;
   }

@@ -47,9 +47,13 @@ final class StallMonitor {
   /** Stores {@code cause} without its secrets. Null ends the stall. */
   void setStallCause(@Nullable String cause) {
     if (cause != null || stallCause != null) {
-      var mask = new SecretMask(context.deployment().job().parameters());
-      stallCause = cause == null ? null : mask.maskText(cause);
+      stallCause = cause == null ? null : maskText(cause);
       context.wakeUp().run();
     }
+  }
+
+  /** Returns {@code text} without the job's secrets. */
+  String maskText(String text) {
+    return new SecretMask(context.deployment().job().parameters()).maskText(text);
   }
 }

@@ -10,6 +10,7 @@ import io.weir.api.Window;
 import io.weir.api.Windows;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.ConnectorContext;
+import io.weir.api.connector.IncrementalWriter;
 import io.weir.api.connector.ShardClaim;
 import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkEncoder;
@@ -323,44 +324,64 @@ final class WideCloseJob implements Job {
     return delays.drawNanos(35, 100);
   }
 
-  private final class DelayedWriter implements SinkWriter {
+  private final class DelayedWriter implements IncrementalWriter {
     private final int shardIndex;
-    private final SinkProgress claimed;
-    private int preparedCount;
+    private final List<byte[]> written = new ArrayList<>();
+    private SinkProgress progress;
 
     DelayedWriter(int shardIndex, SinkProgress claimed) {
       this.shardIndex = shardIndex;
-      this.claimed = claimed;
+      progress = claimed;
     }
 
     @Override
     public long getPublishedSequence() {
-      return claimed.sequence();
+      return progress.sequence();
     }
 
     @Override
-    public void prepareChunks(List<byte[]> chunks, long lastSequence) {
+    public boolean appendChunks(List<byte[]> chunks, long lastSequence, Duration timeout) {
       writeChunks(chunks);
-      preparedCount = chunks.size();
+      return true;
     }
+
+    @Override
+    public void discardChunks() {
+      delays.sleepNanos(drawReplicationNanos());
+      written.clear();
+    }
+
+    @Override
+    public void announceChunk(byte[] chunk, long sequence) {}
+
+    @Override
+    public void announceCommit(long sequence) {}
 
     @Override
     public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
-      writeChunks(chunks.subList(preparedCount, chunks.size()));
-      preparedCount = 0;
+      if (written.isEmpty()) {
+        writeChunks(chunks);
+      }
       // The end of the transaction, and then its markers.
       delays.sleepNanos(drawReplicationNanos() + drawReplicationNanos());
-      if (progressByShard.get(shardIndex).attempt() != claimed.attempt()) {
+      if (progressByShard.get(shardIndex).attempt() != progress.attempt()) {
         throw new IOException("another writer has opened");
       }
-      chunks.forEach(WideCloseJob.this::checkChunk);
-      progressByShard.put(shardIndex, claimed.withSequence(lastSequence));
+      written.forEach(WideCloseJob.this::checkChunk);
+      int count = Math.min(written.size(), chunks.size());
+      progress = progress.withSequence(progress.sequence() + written.size());
+      progressByShard.put(shardIndex, progress);
+      written.clear();
+      if (count < chunks.size()) {
+        publishChunks(chunks.subList(count, chunks.size()), lastSequence);
+      }
     }
 
     @Override
     public void close() {}
 
     private void writeChunks(List<byte[]> chunks) {
+      written.addAll(chunks);
       long resultCount = chunks.stream().mapToLong(chunk -> parseChunk(chunk).size()).sum();
       if (resultCount > 0) {
         delays.sleepNanos(

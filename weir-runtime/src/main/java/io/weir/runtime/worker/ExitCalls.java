@@ -1,15 +1,8 @@
 package io.weir.runtime.worker;
 
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.attribute.StackMapTableAttribute;
-import java.lang.classfile.constantpool.MethodRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -18,7 +11,6 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Replaces a job's calls that would end the worker by calls that throw an error. */
 public final class ExitCalls {
@@ -53,38 +45,10 @@ public final class ExitCalls {
     throw new ExitError("Runtime.halt", status);
   }
 
-  /** Returns the class file with its calls and method references replaced, or null for none. */
-  static byte @Nullable [] replaceCalls(byte[] classBytes) {
-    // The stack maps stay valid, and computing them anew would load the job's classes.
-    ClassFile files = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
-    ClassModel model = files.parse(classBytes);
-    for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MethodRefEntry method && isExit(method)) {
-        return files.transformClass(
-            model,
-            ClassTransform.transformingMethods(
-                (builder, element) -> {
-                  if (element instanceof CodeModel code) {
-                    builder.withCode(
-                        body -> {
-                          code.forEach(instruction -> copyInstruction(body, instruction));
-                          code.findAttribute(Attributes.stackMapTable())
-                              .ifPresent(
-                                  maps -> body.with(StackMapTableAttribute.of(maps.entries())));
-                        });
-                  } else {
-                    builder.with(element);
-                  }
-                }));
-      }
-    }
-    return null;
-  }
-
-  private static void copyInstruction(CodeBuilder body, CodeElement element) {
+  /** Copies {@code element}, with a call or a method reference replaced. */
+  static void copyInstruction(CodeBuilder body, CodeElement element) {
     switch (element) {
-      case InvokeInstruction call
-          when call.method() instanceof MethodRefEntry method && isExit(method) ->
+      case InvokeInstruction call when isExit(call.method()) ->
           body.invokestatic(
               OWNER,
               call.name().stringValue(),
@@ -112,7 +76,7 @@ public final class ExitCalls {
         : constant;
   }
 
-  private static boolean isExit(MethodRefEntry method) {
+  static boolean isExit(MemberRefEntry method) {
     return isExit(method.owner().asSymbol(), method.name().stringValue());
   }
 

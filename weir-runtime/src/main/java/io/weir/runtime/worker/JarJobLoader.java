@@ -10,6 +10,7 @@ import io.weir.protocol.job.JobError;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads job JARs from the store, once for each {@link ClassScope}. Classes stay loaded while they
- * have a lease. So do the last few without one, whose compiled code may serve a later attempt.
+ * have a lease. So do the last few without one, whose compiled code may serve a later attempt,
+ * until another copy replaces them. Their threads end with them.
  */
 public final class JarJobLoader implements JobLoader {
   /** The manifest attribute that names the job's class. */
@@ -33,7 +36,7 @@ public final class JarJobLoader implements JobLoader {
   private static final int MAX_UNUSED_SCOPES = 8;
   private static final String UPLOAD_ADVICE = ". Upload the JAR again with job update --jar";
 
-  /** The loader's lock guards all fields. */
+  /** The loader's lock guards the fields that are not volatile. */
   private static final class Entry {
     /** Held during a download and a job's static initializer, which can block indefinitely. */
     final Object loadLock = new Object();
@@ -44,7 +47,18 @@ public final class JarJobLoader implements JobLoader {
     @Nullable JobClasses classes;
 
     /** Soft, so that the static fields of a job that no longer runs cannot exhaust the heap. */
-    SoftReference<JobClasses> unusedClasses = new SoftReference<>(null);
+    volatile SoftReference<JobClasses> unusedClasses = new SoftReference<>(null);
+
+    /** Outlasts {@code unusedClasses} if a thread keeps the classes loaded. */
+    volatile WeakReference<JobThreads> threads = new WeakReference<>(null);
+
+    /** Can run the job's code, so the caller must not hold the loader's lock. */
+    void discardClasses() {
+      unusedClasses.clear();
+      if (threads.get() instanceof JobThreads started) {
+        started.stopThreads();
+      }
+    }
   }
 
   private final ObjectStore store;
@@ -90,12 +104,30 @@ public final class JarJobLoader implements JobLoader {
    * each later use. The present leases keep their classes.
    */
   @Override
-  public synchronized void handleFailure(JobSpec job, JobError error) {
+  public void handleFailure(JobSpec job, JobError error) {
     if (error.stackTrace().contains(ExceptionInInitializerError.class.getName())) {
-      ClassScope scope = ClassScope.of(job);
-      entries.remove(scope);
-      unusedScopes.remove(scope);
+      removeEntries(List.of(ClassScope.of(job))).forEach(Entry::discardClasses);
     }
+  }
+
+  /** Returns those without a lease, whose classes the caller must discard. */
+  private synchronized List<Entry> removeEntries(List<ClassScope> scopes) {
+    scopes.forEach(unusedScopes::remove);
+    return scopes.stream()
+        .map(entries::remove)
+        .filter(entry -> entry != null && entry.leaseCount == 0)
+        .toList();
+  }
+
+  /** Like {@link #removeEntries}, for the unused classes of the same job or the same JAR. */
+  private synchronized List<Entry> removeReplacedEntries(ClassScope next) {
+    return removeEntries(
+        unusedScopes.stream()
+            .filter(
+                scope ->
+                    scope.submissionId().equals(next.submissionId())
+                        || scope.jarObject().equals(next.jarObject()))
+            .toList());
   }
 
   private synchronized Entry retainEntry(ClassScope scope) {
@@ -110,21 +142,27 @@ public final class JarJobLoader implements JobLoader {
     return entry;
   }
 
-  private synchronized void releaseEntry(ClassScope scope, Entry entry) {
+  private void releaseEntry(ClassScope scope, Entry entry) {
+    removeLease(scope, entry).forEach(Entry::discardClasses);
+  }
+
+  /** Returns the entries that this discards. */
+  private synchronized List<Entry> removeLease(ClassScope scope, Entry entry) {
     if (--entry.leaseCount > 0) {
-      return;
+      return List.of();
     }
     if (entry.classes != null) {
       entry.classes.setDriversRegistered(false);
     }
     entry.unusedClasses = new SoftReference<>(entry.classes);
     entry.classes = null;
-    if (entry.equals(entries.get(scope))) {
-      unusedScopes.add(scope);
-      if (unusedScopes.size() > MAX_UNUSED_SCOPES) {
-        entries.remove(unusedScopes.removeFirst());
-      }
+    if (!entry.equals(entries.get(scope))) {
+      return List.of(entry);
     }
+    unusedScopes.add(scope);
+    return unusedScopes.size() > MAX_UNUSED_SCOPES
+        ? removeEntries(List.of(unusedScopes.getFirst()))
+        : List.of();
   }
 
   private JobClasses loadClasses(ClassScope scope, Entry entry) throws IOException {
@@ -134,7 +172,11 @@ public final class JarJobLoader implements JobLoader {
           return entry.classes;
         }
       }
+      // Under memory pressure, the entry can have lost its former classes but not their threads.
+      entry.discardClasses();
+      removeReplacedEntries(scope).forEach(Entry::discardClasses);
       JobClasses classes = downloadClasses(scope.jarObject());
+      entry.threads = new WeakReference<>(classes.getThreads());
       synchronized (this) {
         entry.classes = classes;
       }

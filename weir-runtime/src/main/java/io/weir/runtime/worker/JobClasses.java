@@ -36,6 +36,7 @@ final class JobClasses {
         Class.forName(className, true, loader);
       } catch (Error failure) {
         setDriversRegistered(false);
+        loader.threads.stopThreads();
         throw failure;
       }
     } catch (ClassNotFoundException | ClassCastException exception) {
@@ -44,6 +45,10 @@ final class JobClasses {
               .formatted(JarJobLoader.JOB_ATTRIBUTE, className, Job.class.getName()),
           exception);
     }
+  }
+
+  JobThreads getThreads() {
+    return loader.threads;
   }
 
   Job createJob() {

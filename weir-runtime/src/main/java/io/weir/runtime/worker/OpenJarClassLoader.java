@@ -40,6 +40,9 @@ final class OpenJarClassLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
+  final JobThreads threads = new JobThreads(this);
+  final NativeLibraries libraries = new NativeLibraries();
+
   /** Closed by the garbage collector, with this loader. */
   private final JarFile jar;
 
@@ -69,7 +72,7 @@ final class OpenJarClassLoader extends URLClassLoader {
       return super.findClass(name);
     }
     try (InputStream input = jar.getInputStream(entry)) {
-      byte[] replaced = ExitCalls.replaceCalls(input.readAllBytes());
+      byte[] replaced = ClassRewriter.rewriteClass(input.readAllBytes());
       if (replaced == null) {
         return super.findClass(name);
       }
@@ -83,6 +86,11 @@ final class OpenJarClassLoader extends URLClassLoader {
       // The JVM names the defect of a class file, or accepts one that cannot be transformed.
       return super.findClass(name);
     }
+  }
+
+  @Override
+  protected @Nullable String findLibrary(String name) {
+    return libraries.findLibrary(name);
   }
 
   @Override

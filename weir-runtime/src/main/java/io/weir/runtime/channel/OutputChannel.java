@@ -187,6 +187,11 @@ public final class OutputChannel {
     return sentBytes;
   }
 
+  /** Returns the bytes that wait for credit. */
+  public long getUnsentBytes() {
+    return unsent.getByteCount();
+  }
+
   public int getWindowBytes() {
     return windowBytes;
   }

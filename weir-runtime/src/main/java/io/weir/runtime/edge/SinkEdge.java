@@ -64,6 +64,9 @@ final class SinkEdge extends OutputEdge implements CapturableEdge {
   /** The records that captures have taken, without those in the parts that have been sent. */
   private long withheldCount;
 
+  /** The bytes of the parts that have been sent. */
+  private long releasedBytes;
+
   @SuppressWarnings("unchecked")
   SinkEdge(EdgeSetup setup, ProgressSource progress, Sink<?> sink) {
     super(setup, progress);
@@ -122,7 +125,10 @@ final class SinkEdge extends OutputEdge implements CapturableEdge {
     if (buffers.length > 0) {
       sendBuffer(shard);
     }
-    bytes.readBytes(channels[shard].getBatch());
+    ByteWriter batch = channels[shard].getBatch();
+    int start = batch.getPosition();
+    bytes.readBytes(batch);
+    releasedBytes += batch.getPosition() - start;
     withheldCount -= recordCount;
     finishRecord(channels[shard]);
   }
@@ -163,13 +169,24 @@ final class SinkEdge extends OutputEdge implements CapturableEdge {
     }
   }
 
+  /**
+   * Omits the results of a speculation. Its memory bounds them, and their release has no firing
+   * that could overlap a write.
+   */
   @Override
   public long estimateOutputBytes() {
     long heldBytes = 0;
     for (ByteWriter buffer : buffers) {
       heldBytes += buffer.getPosition();
     }
-    return super.estimateOutputBytes() + (long) (packingRatio * heldBytes);
+    long unsentBytes = 0;
+    for (OutputChannel channel : channels) {
+      unsentBytes += channel.getUnsentBytes();
+    }
+    return super.estimateOutputBytes()
+        + unsentBytes
+        + (long) (packingRatio * heldBytes)
+        - releasedBytes;
   }
 
   /** Progress leaves only behind all held records, so it never overtakes one. */

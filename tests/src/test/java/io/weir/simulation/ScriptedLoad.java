@@ -1,6 +1,7 @@
 package io.weir.simulation;
 
 import io.weir.protocol.concurrent.CpuTimes;
+import io.weir.protocol.concurrent.MachineTimes;
 import io.weir.protocol.job.AttemptReport.TaskReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
@@ -22,6 +23,14 @@ final class ScriptedLoad {
 
   /** The part of its runnable time in which a thread gets a processor. */
   double cpuShare = 1;
+
+  /** The cores of the machine that run any process, and that its hypervisor withholds. */
+  double busyCores;
+
+  double stealCores;
+
+  /** The machine reports its times only if this is positive. */
+  int coreCount;
 
   /** The records per second that the sources of one region can fetch. */
   double maxReadRate = Double.POSITIVE_INFINITY;
@@ -99,8 +108,17 @@ final class ScriptedLoad {
             nowNanos,
             times.processNanos() + cpuNanos,
             times.loopNanos() + cpuNanos,
-            times.loopWaitNanos() + (long) busyNanos - cpuNanos);
+            times.loopWaitNanos() + (long) busyNanos - cpuNanos,
+            coreCount == 0 ? null : advanceMachine(1000 * seconds));
     return reports;
+  }
+
+  private MachineTimes advanceMachine(double millis) {
+    MachineTimes last = times.machine() == null ? new MachineTimes(0, 0, 0) : times.machine();
+    return new MachineTimes(
+        last.busyMillis() + Math.round(millis * busyCores),
+        last.stealMillis() + Math.round(millis * stealCores),
+        last.idleMillis() + Math.round(millis * (coreCount - busyCores - stealCores)));
   }
 
   private Counters getCounters(Deployment deployment, int task) {

@@ -40,6 +40,7 @@ public final class WorkerLoad {
     }
   }
 
+  private final MachineLoad machine = new MachineLoad();
   private long heartbeatMillis;
   private long lastStallMillis = Long.MIN_VALUE;
   private long lastStarvationMillis = Long.MIN_VALUE;
@@ -63,8 +64,13 @@ public final class WorkerLoad {
       windowStart = times;
     } else if (times.sampleNanos() - windowStart.sampleNanos() >= CPU_WINDOW_NANOS) {
       usage = Usage.computeUsage(windowStart, times);
+      machine.recordInterval(windowStart, times, usage.cpuShare());
       windowStart = times;
     }
+  }
+
+  public MachineLoad getMachine() {
+    return machine;
   }
 
   public Usage getUsage() {

@@ -20,6 +20,14 @@ record Move(Change change, Set<NodeAddress> relieved, double gainRate, double co
   /** All tasks leave the workers that need far more CPU time per record than the others. */
   record LeaveSlow(Set<NodeAddress> workers) implements Change {}
 
+  /**
+   * A small region leaves the workers of contended machines.
+   *
+   * @param allowed its other members, and the workers that can replace those
+   * @param cpuShare that of the worst machine
+   */
+  record LeaveContended(Set<NodeAddress> allowed, double cpuShare) implements Change {}
+
   /** Some tasks of a wide region change their workers. */
   record Reassign(Placement placement) implements Change {}
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Move} that would relieve an attempt's bottleneck on workers that have room. */
@@ -28,6 +29,9 @@ final class MovePlanner {
 
   /** A smaller predicted speedup is within the error of the measurements. */
   private static final double MIN_SPEEDUP = 1.25;
+
+  /** Machines whose processor shares differ by less are equally good targets. */
+  private static final double CPU_SHARE_TOLERANCE = 0.1;
 
   /** A small region is sized to be this busy while it catches up within the time below. */
   private static final double SIZED_UTILIZATION = 0.6;
@@ -107,9 +111,10 @@ final class MovePlanner {
       return saturated ? planReassignment(load) : null;
     }
     // A small region that keeps up would gain nothing, and its new workers would start cold.
-    return lagging && (saturated || load.waitsForInput())
-        ? planGrowth(load, saturated)
-        : planShrinking(load);
+    boolean limited = lagging && (saturated || load.waitsForInput());
+    Move growth = limited ? planGrowth(load, saturated) : null;
+    Move move = growth == null ? planRelocation(load) : growth;
+    return move != null || limited ? move : planShrinking(load);
   }
 
   /**
@@ -236,6 +241,52 @@ final class MovePlanner {
             Set.copyOf(members),
             Move.computeGainRate(speedup),
             estimateCost(RESIZE_SECONDS, load.sumTasks(task -> (double) task.stateBytes())));
+  }
+
+  /** Replaces the members on contended machines with workers of the best machines with room. */
+  private @Nullable Move planRelocation(RegionLoad load) {
+    List<NodeAddress> contended = members.stream().filter(placer::isContended).toList();
+    double share = members.stream().mapToDouble(placer::getCpuShare).min().orElse(1);
+    if (contended.isEmpty()
+        || MIN_SPEEDUP * share > placer.getHistory(deployment.job()).contendedCpuShare) {
+      return null;
+    }
+    double coreCount = load.workers().stream().mapToDouble(RegionLoad.Worker::estimateCores).sum();
+    List<NodeAddress> candidates =
+        listUsableWorkers().stream()
+            .filter(worker -> !members.contains(worker) && placer.hasSpareCpu(worker))
+            .filter(worker -> contended.stream().noneMatch(worker::sharesProcessorsWith))
+            .filter(
+                worker ->
+                    requireNonNull(workers.getWorker(worker))
+                        .load
+                        .getMachine()
+                        .hasSpareCores(coreCount))
+            .filter(
+                worker ->
+                    HeapEstimate.countRequiredWorkers(
+                            deployment.plan(), workers.getHeapBytes(worker))
+                        <= members.size())
+            .toList();
+    double minTargetShare =
+        Math.max(
+            MIN_SPEEDUP * share,
+            candidates.stream().mapToDouble(placer::getCpuShare).max().orElse(0)
+                - CPU_SHARE_TOLERANCE);
+    Set<NodeAddress> allowed =
+        Stream.concat(
+                members.stream().filter(member -> !contended.contains(member)),
+                candidates.stream().filter(worker -> placer.getCpuShare(worker) >= minTargetShare))
+            .collect(Collectors.toSet());
+    double speedup = allowed.stream().mapToDouble(placer::getCpuShare).min().orElse(0) / share;
+    // The job's wide regions then leave the new workers.
+    return allowed.size() < members.size() || speedup < MIN_SPEEDUP
+        ? null
+        : new Move(
+            new Move.LeaveContended(allowed, share),
+            Set.copyOf(contended),
+            Move.computeGainRate(speedup),
+            estimateCost(WIDE_ROLLBACK_SECONDS, load.sumTasks(task -> (double) task.stateBytes())));
   }
 
   private @Nullable Move planShrinking(RegionLoad load) {

@@ -31,7 +31,11 @@ final class PlacementController {
   /** After this long without a reason for a move, the earlier moves have helped. */
   private static final long SETTLED_MILLIS = 30_000;
 
+  /** After this long on machines without contention, the move to them has helped. */
+  private static final long UNCONTENDED_MILLIS = 600_000;
+
   private final WorkerTable workers;
+  private final RegionPlacer placer;
   private final WorkerDraining draining;
   private final Deployment deployment;
   private final PlacementHistory history;
@@ -49,11 +53,13 @@ final class PlacementController {
   private Set<NodeAddress> bottlenecks = Set.of();
   private long candidateSinceMillis;
   private long lastBottleneckMillis;
+  private long lastContentionMillis;
   private Move.@Nullable Change decision;
 
   PlacementController(
       WorkerTable workers, RegionPlacer placer, WorkerDraining draining, Deployment deployment) {
     this.workers = workers;
+    this.placer = placer;
     this.draining = draining;
     this.deployment = deployment;
     history = placer.getHistory(deployment.job());
@@ -61,6 +67,7 @@ final class PlacementController {
     planner = new MovePlanner(workers, placer, deployment);
     startMillis = workers.getMillis();
     lastBottleneckMillis = startMillis;
+    lastContentionMillis = startMillis;
   }
 
   /** Returns the change that the next attempt makes, or null. */
@@ -81,6 +88,7 @@ final class PlacementController {
       load = measured;
       loadMove = planner.findLoadMove(measured);
       shortage.recordWindow(measured, yielding);
+      trackContention();
       if (decision instanceof Move.LeaveSlow(Set<NodeAddress> slow)) {
         // The request may have been lost.
         slow.forEach(draining::excludeAsSlow);
@@ -107,6 +115,14 @@ final class PlacementController {
   /** A planned move can wait long for its targets, which a starved worker must not. */
   private boolean isMoreUrgent(Move move) {
     return move.change() instanceof Move.LeaveStarved && !(decision instanceof Move.LeaveStarved);
+  }
+
+  private void trackContention() {
+    if (deployment.placement().workers().stream().anyMatch(placer::isContended)) {
+      lastContentionMillis = workers.getMillis();
+    } else if (workers.getMillis() - lastContentionMillis > UNCONTENDED_MILLIS) {
+      history.contendedCpuShare = Double.POSITIVE_INFINITY;
+    }
   }
 
   private void trackCandidate(@Nullable Move move) {
@@ -152,6 +168,11 @@ final class PlacementController {
           case Move.LeaveSlow(Set<NodeAddress> slow) -> {
             slow.forEach(draining::excludeAsSlow);
             yield "run at less than a third of their peers' speed";
+          }
+          case Move.LeaveContended(_, double cpuShare) -> {
+            history.contendedCpuShare = cpuShare;
+            yield "get cpuPercent=%d of the processor time on their machines"
+                .formatted(Math.round(100 * cpuShare));
           }
           case Move.Reassign _ -> "are saturated while others have room";
           case Move.Grow(int workerCount, double maxReadRate) -> {

@@ -10,6 +10,12 @@ final class PlacementHistory {
   /** The moves since the region last ran for a while without a reason for one. */
   int recentMoveCount;
 
+  /**
+   * The processor share of the contended machine that the region has last left. Unless the next
+   * machine is clearly worse, its contention shows that the region's own load is the cause.
+   */
+  double contendedCpuShare = Double.POSITIVE_INFINITY;
+
   private Move.@Nullable Change change;
   private int changedAttempt;
 

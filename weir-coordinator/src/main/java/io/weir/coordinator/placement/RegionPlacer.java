@@ -1,5 +1,6 @@
 package io.weir.coordinator.placement;
 
+import io.weir.coordinator.health.MachineLoad;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
@@ -88,6 +89,22 @@ public final class RegionPlacer {
     return workerTable.getWorker(address) instanceof WorkerTable.Worker worker
         && !worker.load.hasRecentStall(workerTable.getMillis())
         && worker.load.getUsage().cpuShare() >= MovePlanner.MIN_TARGET_CPU_SHARE;
+  }
+
+  /** See {@link MachineLoad#getCpuShare}. */
+  double getCpuShare(NodeAddress address) {
+    return workerTable.getWorker(address) instanceof WorkerTable.Worker worker
+        ? worker.load.getMachine().getCpuShare()
+        : 1;
+  }
+
+  boolean isContended(NodeAddress address) {
+    return getCpuShare(address) < MachineLoad.MIN_CPU_SHARE;
+  }
+
+  private boolean hasHighStealTime(NodeAddress address) {
+    return workerTable.getWorker(address) instanceof WorkerTable.Worker worker
+        && worker.load.getMachine().hasHighStealTime();
   }
 
   public void markDisconnected(JobSpec spec, NodeAddress worker) {
@@ -188,6 +205,11 @@ public final class RegionPlacer {
           case Move.Shrink shrink -> shrink.workerCount();
           case null, default -> members.size();
         };
+    if (change instanceof Move.LeaveContended(Set<NodeAddress> allowed, _)
+        && small
+        && workers.stream().filter(allowed::contains).count() >= members.size()) {
+      workers = workers.stream().filter(allowed::contains).toList();
+    }
     WorkerPool pool =
         small
             ? new WorkerPool(
@@ -310,6 +332,7 @@ public final class RegionPlacer {
                         ? !memberZones.contains(worker.zone())
                         : worker.zone().equals(selected.getFirst().zone()))
             .thenComparing(this::hasSpareCpu)
+            .thenComparing(worker -> !hasHighStealTime(worker))
             .thenComparing(worker -> !usedHosts.contains(worker.hostLabel()))
             .thenComparing(reserved::contains)
             .thenComparing(warmedUp::contains)

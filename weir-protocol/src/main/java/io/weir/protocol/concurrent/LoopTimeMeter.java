@@ -48,7 +48,8 @@ final class LoopTimeMeter {
     countedTimes = current;
     long processNanos =
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
-    return new CpuTimes(System.nanoTime(), processNanos, runNanos, waitNanos);
+    return new CpuTimes(
+        System.nanoTime(), processNanos, runNanos, waitNanos, MachineTimes.readTimes());
   }
 
   private static ThreadTimes readTimes(Path path, ThreadTimes counted) {

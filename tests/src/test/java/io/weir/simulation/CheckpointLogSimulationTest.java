@@ -75,6 +75,21 @@ final class CheckpointLogSimulationTest {
     finishJob();
   }
 
+  @Test
+  @ExpectedFailure(value = "withdrawn-log-awaits-store", message = "output during the outage")
+  void commitsThroughAnOutageThatBeginsWhileTheLogIsUnreachable() {
+    startJobWithAmpleMemory(0);
+    cluster.checkpointLogs.startErrors(1500, 1);
+    queue.runUntil(1000, () -> false);
+
+    cluster.store.startErrors(Integer.MAX_VALUE, 1);
+
+    ExpectedOutput output = cluster.job.outputs.getFirst();
+    assertThat(queue.runUntil(30_000, () -> output.getMissingCount() == 0))
+        .as("output during the outage")
+        .isTrue();
+  }
+
   @SeededTest(seedCount = 8)
   void continuesAfterARequestThatAnOutageOfTheStoreRefuses(long seed) {
     startJobWithAmpleMemory(seed);

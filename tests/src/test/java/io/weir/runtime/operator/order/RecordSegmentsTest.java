@@ -11,14 +11,12 @@ import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.checkpoint.StateBackend;
 import io.weir.store.MemoryStore;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,10 +38,10 @@ final class RecordSegmentsTest {
     assertStoredBytes(new Random(seed), false);
   }
 
-  @Test
-  @ExpectedFailure(value = "spilled-reorder-chunk-rewritten", message = "bytes of all checkpoints")
-  void storesAtMostThreeTimesTheSpilledBytes() throws IOException {
-    assertStoredBytes(new Random(0), true);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void storesAtMostThreeTimesTheSpilledBytes(int seed) throws IOException {
+    assertStoredBytes(new Random(seed), true);
   }
 
   private void assertStoredBytes(Random random, boolean spills) throws IOException {
@@ -56,23 +54,24 @@ final class RecordSegmentsTest {
       var buffer = new ReorderBuffer();
       var segments = new RecordSegments(storage);
       var spilled = new SpilledRecords(storage, CHUNK_BYTES);
-      long inputBytes = 0;
       long storedBytes = 0;
       long offset = 0;
+      var input = new ByteWriter();
+      var released = new ByteWriter();
       for (int checkpointId = 1; checkpointId <= CHECKPOINT_COUNT; checkpointId++) {
         for (; offset < (long) checkpointId * OFFSETS_PER_CHECKPOINT; offset++) {
           long arrivingOffset = offset % DELAYED_OFFSET_PERIOD == 0 ? offset - lagOffsets : offset;
           for (int origin = 0; origin < originCount && arrivingOffset >= 0; origin++) {
             byte[] record = createRecord(origin, arrivingOffset, random.nextInt(keyCount), random);
             buffer.addRecord(record, 0);
-            inputBytes += record.length;
+            input.writeBytes(record);
           }
         }
         long frontier = Math.max(0, offset - lagOffsets - random.nextInt(5));
         if (spilled.isEmpty()) {
-          var _ = buffer.releaseRecords(_ -> frontier, new ByteWriter());
+          var _ = buffer.releaseRecords(_ -> frontier, released);
         } else {
-          var _ = spilled.releaseRecords(_ -> frontier, buffer, new ByteWriter());
+          var _ = spilled.releaseRecords(_ -> frontier, buffer, released);
         }
         if (spills && buffer.getHeldRecords().getPosition() > CHUNK_BYTES) {
           spilled.spillRecords(buffer);
@@ -82,15 +81,30 @@ final class RecordSegmentsTest {
         storedBytes +=
             storage.writeCheckpoint(
                 checkpointId, 0, List.of(new TaskSnapshot(0, 0, new byte[0], blobs, null)));
-        if (!spills && random.nextInt(10) == 0) {
+        if (random.nextInt(10) == 0) {
           storage.collectGarbage(checkpointId, 1);
-          assertThat(readRecords(storage, checkpointId))
+          ByteBuffer stored = readRecords(storage, checkpointId);
+          assertThat(
+                  stored.slice((int) spilled.getByteCount(), buffer.getHeldRecords().getPosition()))
               .isEqualTo(ByteBuffer.wrap(buffer.getHeldRecords().toByteArray()));
+          assertThat(sumHashes(stored.array()) + sumHashes(released.toByteArray()))
+              .as("the stored and the released records")
+              .isEqualTo(sumHashes(input.toByteArray()));
         }
       }
 
-      assertThat(storedBytes).as("bytes of all checkpoints").isLessThanOrEqualTo(3 * inputBytes);
+      assertThat(storedBytes)
+          .as("bytes of all checkpoints")
+          .isLessThanOrEqualTo(3L * input.getPosition());
     }
+  }
+
+  private static long sumHashes(byte[] records) {
+    long sum = 0;
+    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
+      sum += ByteBuffer.wrap(records, start, Records.getLength(records, start)).hashCode();
+    }
+    return sum;
   }
 
   private static ByteBuffer readRecords(JobStorage storage, long checkpointId) throws IOException {

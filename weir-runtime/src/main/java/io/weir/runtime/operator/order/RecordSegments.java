@@ -24,7 +24,8 @@ public final class RecordSegments {
   }
 
   /**
-   * Returns blobs whose concatenation equals {@code held}. The next snapshot must have them all.
+   * Returns blobs whose concatenation equals {@code held}. The next snapshot must have all those of
+   * the last call.
    */
   public List<Blob> updateBlobs(ByteWriter held) {
     var updated = new ArrayList<Segment>();
@@ -44,6 +45,17 @@ public final class RecordSegments {
             .map(this::mergeGroup)
             .toList();
     return segments.stream().map(Segment::blob).toList();
+  }
+
+  /**
+   * Starts from the stored bytes of {@code source}, which are {@code records}. The next snapshot
+   * must have the result of {@link #updateBlobs} in its place.
+   */
+  void startFromBlob(Blob source, byte[] records) {
+    Blob copy = storage.createBlob(records);
+    copy.shareStoredRange(source, 0);
+    segments =
+        List.of(new Segment(copy, tiers.selectNextTier(MergeTiers.INPUT_TIER, records.length)));
   }
 
   /** A rollback can turn a blob into a chunk with a spill file. */

@@ -19,6 +19,9 @@ import org.agrona.collections.LongHashSet;
  *
  * <p>A chunk with a waiting record holds back the later chunks. Only a scan skips it, and treats
  * the next one as the first.
+ *
+ * <p>Once a release has changed the oldest chunk, it stays in memory, and checkpoints refer to the
+ * stored ranges of its remaining records.
  */
 final class SpilledRecords {
   /** Ends a scan after about 10 s, since its reads grow with the square of the chunk count. */
@@ -34,6 +37,11 @@ final class SpilledRecords {
   private final JobStorage storage;
   private final long chunkBytes;
   private final List<Chunk> chunks = new ArrayList<>();
+  private final RecordSegments residentSegments;
+
+  /** Replace the blob of the oldest chunk in checkpoints. Empty while that chunk is on disk. */
+  private List<Blob> residentBlobs = List.of();
+
   private long byteCount;
   private long minLogTime = Times.END;
   private Frontier awaitedOrigins = new Frontier();
@@ -46,6 +54,7 @@ final class SpilledRecords {
   SpilledRecords(JobStorage storage, long chunkBytes) {
     this.chunkBytes = chunkBytes;
     this.storage = storage;
+    this.residentSegments = new RecordSegments(storage);
   }
 
   boolean isEmpty() {
@@ -66,7 +75,9 @@ final class SpilledRecords {
   }
 
   List<Blob> listBlobs() {
-    return chunks.stream().map(Chunk::blob).toList();
+    var blobs = new ArrayList<>(residentBlobs);
+    chunks.stream().skip(residentBlobs.isEmpty() ? 0 : 1).map(Chunk::blob).forEach(blobs::add);
+    return blobs;
   }
 
   void lowerFrontier(Frontier frontier) {
@@ -104,13 +115,20 @@ final class SpilledRecords {
    */
   Frontier releaseRecords(IntToLongFunction frontier, ReorderBuffer newest, ByteWriter output) {
     Blob blob = chunks.get(skippedCount).blob();
-    var first = new FirstChunk(blob.readBytes(), 2 * chunkBytes);
+    byte[] records = blob.readBytes();
+    var first = new FirstChunk(records, 2 * chunkBytes);
     boolean moved = movePredecessors(first, newest);
     ReorderBuffer buffer = first.getBuffer();
     Frontier awaited = buffer.releaseRecords(frontier, findBlockedKeys(buffer, frontier), output);
     int heldBytes = buffer.getHeldRecords().getPosition();
     // Checkpoints upload an unchanged blob only once.
     if (moved || heldBytes < blob.getLength()) {
+      if (skippedCount == 0) {
+        if (residentBlobs.isEmpty() && heldBytes > 0) {
+          residentSegments.startFromBlob(blob, records);
+        }
+        residentBlobs = residentSegments.updateBlobs(buffer.getHeldRecords());
+      }
       dropChunk(skippedCount);
       addChunk(skippedCount, buffer.takeRecords());
       minLogTime = chunks.stream().mapToLong(Chunk::minLogTime).min().orElse(Times.END);
@@ -187,7 +205,9 @@ final class SpilledRecords {
             Records.findMinLogTime(records),
             minOffsets,
             containsDerivedRecord(records));
-    chunk.blob().spillBytes();
+    if (index > 0 || residentBlobs.isEmpty()) {
+      chunk.blob().spillBytes();
+    }
     chunks.add(index, chunk);
     byteCount += records.length;
     minLogTime = Math.min(minLogTime, chunk.minLogTime());

@@ -231,17 +231,18 @@ final class MissingVersionsTest {
     createScenario(seed);
     joinKeyCount = 3;
     versions.decodesKeys = false;
-    versions.confirmsRecords = seed % 2 == 0;
+    versions.confirmsRecords = seed % 3 > 0;
     if (!versions.confirmsRecords) {
       stopAfterAllKeys();
     }
-    for (int count = 0; count < 14; count++) {
-      versions.appendEntry(versions.history.size(), random.nextInt(3 * joinKeyCount));
-      scenario.advanceClock(10);
-      readings.appendEntry(count, random.nextInt(joinKeyCount));
-      scenario.advanceClock(10);
-    }
-    versions.compactLog(false);
+    int lostKey = random.nextInt(3 * joinKeyCount);
+    appendOtherKeys(lostKey, 8);
+    versions.appendEntry(versions.history.size(), lostKey);
+    scenario.advanceClock(10);
+    readings.appendEntry(0, lostKey % joinKeyCount);
+    appendOtherKeys(lostKey, 2);
+    versions.appendEntry(versions.history.size(), lostKey);
+    versions.history.stream().map(Entry::key).distinct().forEach(versions::compactKey);
     if (versions.confirmsRecords) {
       scenario.submitJob(parameters);
     } else {
@@ -249,6 +250,47 @@ final class MissingVersionsTest {
     }
 
     assertNoWrongRow();
+  }
+
+  /** The log spans less time than confirms the first time of a partition. */
+  @SeededTest(seedCount = 4)
+  void publishesNoRowWithALostVersionBeforeItsPartitionHasALogTime(long seed) {
+    createScenario(seed);
+    parameters.put("jumps", "true");
+    if (seed % 2 == 0) {
+      appendAllKeys();
+    }
+    replaceVersion(3, 100);
+    scenario.submitJob(parameters);
+    scenario.advanceClock(2000);
+
+    assertNoWrongRow();
+  }
+
+  @SeededTest(seedCount = 2)
+  void joinsADeletedKeyAfterARewindPastRetention(long seed) {
+    createScenario(seed);
+    scenario.submitJob(parameters);
+    appendAllKeys();
+    appendAllKeys();
+    appendHeartbeats();
+    scenario.advanceClock(2000);
+    while (versions.fetchStartRanges(StartPosition.earliest()).getLast().startOffset() == 0) {
+      versions.truncateLog(true);
+    }
+    assertThat(rewindJob("join")).isCompleted();
+    for (int id : List.of(100, 101, 102, CompactedLog.TOMBSTONE)) {
+      versions.appendEntry(id, 3);
+      scenario.advanceClock(10);
+    }
+    scenario.advanceClock(3000);
+    readings.appendEntry(0, 3);
+    scenario.advanceClock(1);
+    versions.appendEntry(103, 3);
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).containsExactlyElementsOf(computeRows());
   }
 
   /** The log's key 11 is key 3 of the join, until its replacement belongs to key 4. */
@@ -497,6 +539,15 @@ final class MissingVersionsTest {
     }
   }
 
+  private void appendOtherKeys(int excludedKey, int count) {
+    for (int index = 0; index < count; index++) {
+      scenario.advanceClock(10);
+      int key = (excludedKey + random.nextInt(1, 3 * joinKeyCount)) % (3 * joinKeyCount);
+      versions.appendEntry(versions.history.size(), key);
+    }
+    scenario.advanceClock(10);
+  }
+
   private void appendAllKeys() {
     for (int key = 0; key < KEY_COUNT; key++) {
       versions.appendEntry(versions.history.size(), key);
@@ -520,7 +571,10 @@ final class MissingVersionsTest {
   }
 
   private void buildGraph(UpdateScenario.Builder builder) {
-    var time = EventTime.<Entry>ofLogTime().withoutJumpConfirmation();
+    EventTime<Entry> time =
+        builder.isEnabled("jumps")
+            ? EventTime.ofLogTime()
+            : EventTime.<Entry>ofLogTime().withoutJumpConfirmation();
     var input = builder.graph.readFrom("readings", readings, time).keyBy(Integer.class, Entry::key);
     DataStream<Entry> table =
         builder.graph.readFrom(

@@ -195,7 +195,7 @@ final class SourceGaps {
       lastTime = Times.END;
     } else if (lastTime == Times.END) {
       // No record follows the missing ones, which were written before now.
-      lastTime = Math.max(partition.logTime, context.scheduler().getEpochMillis());
+      lastTime = Math.max(getMaxEmittedTime(partition), context.scheduler().getEpochMillis());
     }
     closedGaps.add(
         new VersionGap(
@@ -206,9 +206,16 @@ final class SourceGaps {
             gap.uniqueEndOffset,
             Math.min(gap.firstTime, partition.logTime),
             lastTime,
-            Math.max(lastTime, partition.logTime),
+            Math.max(lastTime, getMaxEmittedTime(partition)),
             gap.retained));
     return true;
+  }
+
+  /** A partition emits its first records at their own times before it has a log time. */
+  private static long getMaxEmittedTime(SourcePartition partition) {
+    return partition.logTime == Times.UNKNOWN
+        ? partition.jumps.getMaxJumpTime()
+        : partition.logTime;
   }
 
   /** The merged reports of one partition. A value that is still unknown is the largest long. */
@@ -258,7 +265,7 @@ final class SourceGaps {
         firstTime = partition.logTime;
       }
       if (lastTime == Times.END && partition.findFrontierOffset() > followingOffset) {
-        lastTime = partition.logTime;
+        lastTime = getMaxEmittedTime(partition);
       }
     }
 

@@ -103,6 +103,11 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
     return item;
   }
 
+  /** Replaces the log by another one with the same items. */
+  void copyLog() {
+    identity += "'";
+  }
+
   void replaceLog() {
     identity += "'";
     partitions.forEach(List::clear);

@@ -22,6 +22,7 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.connector.SinkWriters;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -1214,6 +1215,34 @@ final class SinkProgressSimulationTest {
     job.sink.available = true;
 
     waitForError("the destination's progress is absent");
+  }
+
+  @Test
+  @ExpectedFailure(value = "output-restored-without-progress", message = "lacks line")
+  void completesAnOutputThatReturnsToABackupWithoutItsProgress() {
+    startJob(1);
+    Runnable restoreOutput = job.outputs.getFirst().createBackup();
+    runFor(1000);
+
+    restoreOutput.run();
+
+    assertExactOutput();
+  }
+
+  @Test
+  void refusesASavepointFromBeforeTheFirstClaimWithoutProgress() {
+    createCluster(1);
+    job.sink.available = false;
+    callLeader(leader -> leader.submitJob(createSpec("job")));
+    runFor(2000);
+    MemoryStore savepoint = stopWithSavepoint();
+    job.sink.available = true;
+    updateJob(Map.of());
+    waitUntil(() -> job.sink.lineCount > 0);
+    cancelJob("job");
+    deleteProgress.run();
+
+    assertRefused(savepoint, "progress is absent");
   }
 
   private void startJob(long seed) {

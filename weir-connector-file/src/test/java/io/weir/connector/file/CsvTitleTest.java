@@ -3,18 +3,24 @@ package io.weir.connector.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A record above the header is never taken for a title. */
 class CsvTitleTest {
   record Reading(Instant time, String meter, double energy, boolean estimated) {}
+
+  record Sale(String shop, double amount) {}
 
   @Test
   void skipsATitleThatHasCellsOnlyAtAnotherDelimiter() throws IOException {
@@ -58,5 +64,25 @@ class CsvTitleTest {
               text)
           .hasMessageContainingAll("above the header", "withTitleRowCount(1)");
     }
+  }
+
+  @Test
+  @ExpectedFailure(value = "csv-footer-or-title-misread", message = "the records")
+  void readsNoFooterAsARecord(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "shop,amount\nOslo,1.5\nTotal,1.5\n");
+
+    assertThat(TestFiles.readFiles(file, FileFormat.ofCsv(Sale.class)).listValues())
+        .as("the records")
+        .containsExactly(new Sale("Oslo", 1.5));
+  }
+
+  @Test
+  @ExpectedFailure(value = "csv-footer-or-title-misread", message = "the rejects")
+  void reportsAMalformedRowOfStringsAboveTheHeader(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("input"), "Oslo,n/a\nshop,amount\nUmea,1.5\n");
+
+    assertThat(TestFiles.readFiles(file, FileFormat.ofCsv(Sale.class)).errors)
+        .as("the rejects")
+        .hasSize(1);
   }
 }

@@ -14,6 +14,7 @@ import io.weir.connector.kafka.KafkaTransport;
 import io.weir.connector.kafka.TestReader;
 import io.weir.connector.kafka.TestSinks;
 import io.weir.connector.kafka.transport.KafkaEdgeLog;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,19 @@ final class ClusterIdentityTest {
 
     assertThat(BrokerClient.fetchPartitionCount(unwrapSettings(settings), TOPIC)).isEqualTo(1);
     assertThat(unwrapSettings(settings).fetchServerIds()).isEqualTo(Map.of(servers, "other"));
+  }
+
+  /** Each attempt builds its settings from the job's parameters, which have no id. */
+  @Test
+  @ExpectedFailure(value = "cluster-changes-without-stored-id", message = "the second attempt")
+  void keepsALaterAttemptOnItsClusterWithoutAStoredId() throws IOException {
+    var firstIds = unwrapSettings(FakeBroker.createSettings(Map.of(), broker)).fetchServerIds();
+    broker.clusterId = "other";
+    broker.closeConnections();
+
+    assertThat(unwrapSettings(FakeBroker.createSettings(Map.of(), broker)).fetchServerIds())
+        .as("the cluster of the second attempt")
+        .isEqualTo(firstIds);
   }
 
   private static void assertOnlyIdentified(FakeBroker foreign) {

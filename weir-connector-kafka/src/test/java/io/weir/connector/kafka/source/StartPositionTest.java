@@ -11,6 +11,7 @@ import io.weir.connector.kafka.KafkaRecord;
 import io.weir.connector.kafka.KafkaSource;
 import io.weir.connector.kafka.SharedBroker;
 import io.weir.connector.kafka.TestKafka;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -225,6 +226,22 @@ final class StartPositionTest {
 
     assertThat(source.fetchMaxSkippedTime(offsets, time -> time, 0)).isEqualTo(Long.MAX_VALUE);
     assertThat(source.fetchMaxSkippedTime(offsets, null, 0)).isEqualTo(7000);
+  }
+
+  /** Without that time, the planner has only the declared skew. */
+  @Test
+  @ExpectedFailure(value = "declared-skew-cuts-window", message = "the latest skipped time")
+  void findsATimeThatIsAheadOfTheLogBeyondTheScanLimit() throws IOException {
+    String value = "0".repeat(1_000_000);
+    try (var producer = kafka.createProducer(Map.of("compression.type", "none"))) {
+      for (int index = 0; index < 140; index++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, value + 9000));
+      }
+    }
+
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 140L), time -> time, 0))
+        .as("the latest skipped time")
+        .isEqualTo(9000);
   }
 
   private List<Long> resolveOffsets(String position) throws IOException {

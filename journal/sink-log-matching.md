@@ -42,7 +42,7 @@ Chunks above a publication limit get the digest of their content as their id, wh
 ## Assumptions
 
 - Two histories of one job that diverged before the upgrade, without a recorded reset, have equal progress. Nothing stored tells them apart.
-- A new job accepts absent progress until a checkpoint or [a marker](bugs/progress-deleted-after-first-claim.md) has its first claim. A savepoint or a store's backup from before then has neither, so together with a deletion it repeats output.
+- A new job accepts absent progress until a checkpoint or [a marker](bugs/progress-deleted-after-first-claim.md) has its first claim. A store's backup from before then has neither, so together with a deletion it [repeats output](bugs/output-restored-without-progress.md). A savepoint is refused.
 - A destination's output and progress are backed up and restored together.
 - A file system has no conditional write. A displaced job that is paused after the check of its claim still appends one chunk to its own segment, which a job from its savepoint publishes too.
 

@@ -49,6 +49,7 @@ public final class TaskActor {
 
   private volatile boolean stopRequested;
   private volatile boolean inSlice;
+  private volatile long markerNanos;
   private volatile @Nullable TimedReport lastReport;
   private @Nullable Task task;
 
@@ -89,8 +90,14 @@ public final class TaskActor {
     if (Frames.getType(frame) != Frames.MARKER) {
       return !Frames.isDeferred(frame);
     }
+    markerNanos = scheduler.getNanoTime();
     signals.setUrgent(true);
     return markers.countMarker(Marker.readFrom(frame));
+  }
+
+  /** Returns when the latest marker was queued, or 0. */
+  public long getMarkerNanos() {
+    return markerNanos;
   }
 
   public boolean hasQueuedFrames() {

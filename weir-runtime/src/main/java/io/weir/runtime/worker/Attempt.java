@@ -290,9 +290,22 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
 
   @Override
   public void acceptSnapshot(long checkpointId, TaskSnapshot snapshot, CheckpointSummary summary) {
-    requireNonNull(slots.get(TaskId.of(snapshot)))
-        .getLocalState()
-        .addSnapshot(checkpointId, snapshot);
+    TaskSlot slot = requireNonNull(slots.get(TaskId.of(snapshot)));
+    slot.getLocalState().addSnapshot(checkpointId, snapshot);
+    // The keyed tasks are too many for a line each.
+    if (LOGGER.isDebugEnabled()
+        && !deployment.job().region().isDeclared()
+        && getKind(TaskId.of(snapshot)) != JobPlan.VertexKind.KEYED) {
+      long markerNanos = slot.actor.getMarkerNanos();
+      LOGGER.debug(
+          "snapshot checkpointId={} vertex={} task={} sinceLastMarkerMicros={}",
+          checkpointId,
+          deployment.plan().vertices().get(snapshot.vertexIndex()).id(),
+          snapshot.taskIndex(),
+          markerNanos == 0
+              ? 0
+              : TimeUnit.NANOSECONDS.toMicros(services.scheduler().getNanoTime() - markerNanos));
+    }
     jobMailbox.execute(
         () -> {
           if (stopped) {

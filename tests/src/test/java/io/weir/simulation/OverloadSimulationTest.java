@@ -2,8 +2,12 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.weir.protocol.job.CheckpointIds;
+import io.weir.protocol.job.Deployment;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -193,6 +197,46 @@ final class OverloadSimulationTest {
 
     scenario.cluster.starveNode("worker-1", 30_000);
     assertThat(scenario.cluster.workers.get(1).getTaskCount()).isZero();
+  }
+
+  @Test
+  void withdrawsAMoveWhoseBottleneckEndsDuringItsPreparation() throws IOException {
+    var scenario = new LoadScenario(5, 12, 2);
+    Deployment main = scenario.getMainRegion().record().deployment();
+    scenario.cluster.commitCheckpoint(main.job().id(), CheckpointIds.getFirstId(main.attempt()));
+    scenario.cluster.workers.forEach(worker -> worker.warmUpMillis = 25_000);
+    ScriptedWorker slow = scenario.listWorkers(scenario.getMainRegion()).getFirst();
+    slow.load.cpuShare = 0.2;
+    scenario.cluster.advanceClock(40_000);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+
+    slow.load.cpuShare = 1;
+    slow.load.nanosPerRecord = 1;
+    scenario.cluster.advanceClock(60_000);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsAWideRegionOnAWorkerThatAnotherJobHasLeftAsStarved() {
+    var scenario = new LoadScenario(9, 24, 2);
+    ScriptedCluster cluster = scenario.cluster;
+    // The other job's small region then avoids this worker.
+    scenario.listWorkers(scenario.getSmallRegion()).getFirst().load.cpuShare = 0.5;
+    cluster.advanceClock(4000);
+    cluster.callLeader(
+        leader ->
+            leader.submitJob(
+                ScriptedCluster.createSpec("other", Map.of(ScriptedWorker.REGION_PARAMETER, "2"))));
+    cluster.advanceClock(15_000);
+    ScriptedWorker starved =
+        scenario.listWorkers(cluster.getJob("other").listRegions().getLast()).getFirst();
+    assertThat(scenario.listWorkers(scenario.getMainRegion())).contains(starved);
+
+    cluster.starveNode("worker-" + cluster.workers.indexOf(starved), 4000);
+    cluster.advanceClock(90_000);
+    assertThat(scenario.listWorkers(cluster.getJob("other").listRegions().getLast()))
+        .doesNotContain(starved);
+    assertThat(scenario.getAttempt()).isEqualTo(1);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.weir.coordinator.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.weir.coordinator.health.WorkerDraining;
 import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.health.WorkerTable;
@@ -8,6 +10,7 @@ import io.weir.protocol.format.Release;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.net.NodeAddress;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -185,11 +188,14 @@ public final class MigrationPolicy {
     if (placer.listSmallSiblings(deployment.job()).isEmpty()) {
       return false;
     }
-    List<WorkerTable.Worker> available = workers.listAvailable();
+    var candidates = new LinkedHashSet<>(workers.listAvailable());
     // A member that only this replica has no link to is no reason for a rollback.
-    return members.stream().noneMatch(workers::hasOnlyLinkFault)
-        && !available.isEmpty()
-        && !createPool(available).allowsPlacement(deployment.placement());
+    if (candidates.isEmpty() || members.stream().anyMatch(workers::hasOnlyLinkFault)) {
+      return false;
+    }
+    // Other rules decide whether leaving an unavailable member is worth its cost.
+    members.forEach(member -> candidates.add(requireNonNull(workers.getWorker(member))));
+    return !createPool(List.copyOf(candidates)).allowsPlacement(deployment.placement());
   }
 
   private WorkerPool createPool(List<WorkerTable.Worker> candidates) {

@@ -34,6 +34,9 @@ final class PlacementController {
   /** After this long on machines without contention, the move to them has helped. */
   private static final long UNCONTENDED_MILLIS = 600_000;
 
+  /** A decision lapses this long after the last evaluation that has found a reason for it. */
+  private static final long DECISION_LIFETIME_MILLIS = 2 * WINDOW_MILLIS + 1000;
+
   private final WorkerTable workers;
   private final RegionPlacer placer;
   private final WorkerDraining draining;
@@ -55,6 +58,7 @@ final class PlacementController {
   private long lastBottleneckMillis;
   private long lastContentionMillis;
   private Move.@Nullable Change decision;
+  private long decisionExpiryMillis;
 
   PlacementController(
       WorkerTable workers, RegionPlacer placer, WorkerDraining draining, Deployment deployment) {
@@ -96,6 +100,7 @@ final class PlacementController {
     }
     Move move = planner.findStarvationMove(load) instanceof Move urgent ? urgent : loadMove;
     trackCandidate(move);
+    reviewDecision(move);
     long nowMillis = workers.getMillis();
     if ((move != null && !(move.change() instanceof Move.Shrink))
         || deployment.placement().workers().stream().anyMatch(workers::isStarved)) {
@@ -115,6 +120,26 @@ final class PlacementController {
   /** A planned move can wait long for its targets, which a starved worker must not. */
   private boolean isMoreUrgent(Move move) {
     return move.change() instanceof Move.LeaveStarved && !(decision instanceof Move.LeaveStarved);
+  }
+
+  /** A preparation or an outage of the store can delay a move until its reason has ended. */
+  private void reviewDecision(@Nullable Move move) {
+    if (decision == null) {
+      return;
+    }
+    if (move != null && move.change().getClass() == decision.getClass()) {
+      decisionExpiryMillis = workers.getMillis() + DECISION_LIFETIME_MILLIS;
+    } else if (workers.getMillis() > decisionExpiryMillis) {
+      LOGGER.info(
+          "tasks of job={} region={} stay, since the reason for their move has ended",
+          deployment.job().name(),
+          deployment.job().region().name());
+      if (decision instanceof Move.LeaveContended) {
+        history.contendedCpuShare = Double.POSITIVE_INFINITY;
+      }
+      decision = null;
+      history.withdrawChange();
+    }
   }
 
   private void trackContention() {
@@ -157,6 +182,7 @@ final class PlacementController {
 
   private void applyMove(Move move) {
     decision = move.change();
+    decisionExpiryMillis = workers.getMillis() + DECISION_LIFETIME_MILLIS;
     history.recentMoveCount++;
     history.requestChange(deployment.attempt(), move.change());
     String reason =

@@ -24,6 +24,10 @@ final class PlacementHistory {
     change = requested;
   }
 
+  void withdrawChange() {
+    change = null;
+  }
+
   /** Returns the change that the placement after {@code attempt} must make, or null. */
   Move.@Nullable Change findChange(int attempt) {
     return attempt == changedAttempt ? change : null;

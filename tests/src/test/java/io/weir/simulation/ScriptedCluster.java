@@ -29,6 +29,8 @@ final class ScriptedCluster {
   final SimulatedRaft raft =
       new SimulatedRaft(queue, SimulatedCluster.COORDINATOR_IDS, (_, _) -> {});
 
+  private final SimulatedCheckpointLogs checkpointLogs =
+      new SimulatedCheckpointLogs(queue, new CommitHistory(queue));
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
 
   ScriptedCluster(int workerCount) {
@@ -143,7 +145,11 @@ final class ScriptedCluster {
                 node,
                 raft.openReplica(node, state),
                 state,
-                new JobStore(new NodeStore(store, node)))));
+                new JobStore(
+                    new NodeStore(store, node),
+                    List.of(
+                        new SimulatedLogTransport(
+                            node, new ArrayList<>(), checkpointLogs, () -> ""))))));
   }
 
   private SimulatedNode createNode(String id) {

@@ -167,6 +167,70 @@ final class StandbyTest {
     assertThat(getRegion().record().deployment().attempt()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {210, 250, 290})
+  void toleratesAPauseOf300MillisDuringTheVerdictOnAnotherJob(int delayMillis) throws IOException {
+    startJob("a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2");
+    NodeAddress first = getMember();
+    // The other job then avoids this standby, which is the witness of the verdict.
+    getWorker(getStandby()).load.cpuShare = 0.5;
+    cluster.advanceClock(4000);
+    submitJob("other");
+    NodeAddress other = getDeployment("other").placement().workers().getFirst();
+    assertThat(other).isNotIn(first, getStandby());
+
+    pauseNode(first.id(), 60_000);
+    cluster.advanceClock(delayMillis);
+    pauseNode(other.id(), 300);
+    cluster.advanceClock(2000);
+
+    assertThat(getMember()).isNotEqualTo(first);
+    assertThat(getDeployment("other").placement().workers()).containsExactly(other);
+    assertThat(cluster.getJob("other").regions().getLast().record().errors()).isEmpty();
+  }
+
+  @Test
+  void keepsItsStandbyWhileTheLeaderCannotListTheStore() throws IOException {
+    parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    startJob("a1", "a2", "b1", "b2");
+    NodeAddress standby = getStandby();
+
+    cluster.store.startErrors(20_000, 1);
+    for (int second = 0; second < 40; second++) {
+      cluster.advanceClock(1000);
+      assertThat(getStandby()).isEqualTo(standby);
+    }
+  }
+
+  @Test
+  void returnsToAnotherZoneAfterTheFailuresOfAStandbyHaveEnded() throws IOException {
+    startJob("a1", "b1", "b2", "b3");
+    NodeAddress standby = getStandby();
+    assertThat(standby.zone()).isEqualTo("a");
+    getWorker(standby).failsWarmUp = true;
+    cluster.advanceClock(10_000);
+    assertThat(getStandby().zone()).isEqualTo("b");
+
+    getWorker(standby).failsWarmUp = false;
+    cluster.advanceClock(130_000);
+    assertThat(getStandby()).isEqualTo(standby);
+  }
+
+  @Test
+  void keepsAWorkerWhoseStarvationEndedBeforeTheStoreAllowedAFence() throws IOException {
+    parameters.put(RuntimeParameters.CHECKPOINT_LOG, SimulatedLogTransport.NAME);
+    startJob("a1", "a2", "b1", "b2");
+    cluster.store.startErrors(60_000, 1);
+    cluster.advanceClock(500);
+    cluster.starveNode(getMember().id(), 1500);
+    cluster.advanceClock(120_000);
+    assertThat(getRegion().record().deployment().attempt()).isEqualTo(1);
+
+    NodeAddress member = getMember();
+    cluster.starveNode(member.id(), 3000);
+    assertThat(getMember()).isNotEqualTo(member);
+  }
+
   @Test
   void replacesOnlyTheLostOneOfSeveralWorkers() throws IOException {
     parameters.put(RuntimeParameters.SMALL_REGION_MIN_WORKERS, "2");
@@ -235,16 +299,20 @@ final class StandbyTest {
   private void startJob(String... hostLabels) throws IOException {
     List.of(hostLabels).forEach(this::addWorker);
     cluster.advanceClock(1000);
-    cluster.callLeader(leader -> leader.submitJob(ScriptedCluster.createSpec("job", parameters)));
+    submitJob("job");
+  }
+
+  private void submitJob(String name) throws IOException {
+    cluster.callLeader(leader -> leader.submitJob(ScriptedCluster.createSpec(name, parameters)));
     cluster.advanceClock(1000);
-    Deployment region = getRegion().record().deployment();
+    Deployment region = getDeployment(name);
     long checkpointId = CheckpointIds.getFirstId(region.attempt());
     for (int index = 0; index < region.placement().countObjects(); index++) {
       cluster.store.putObject(
           StoreLayout.getCheckpointObject(region.job().id(), checkpointId, index),
           ObjectContent.wrapBytes(new byte[0]));
     }
-    getWorker(getMember()).proposeCommit(checkpointId);
+    getWorker(region.placement().workers().getFirst()).proposeCommit(checkpointId);
     cluster.advanceClock(40_000);
   }
 
@@ -263,6 +331,10 @@ final class StandbyTest {
 
   private JobView getRegion() {
     return cluster.getJob("job").regions().getLast();
+  }
+
+  private Deployment getDeployment(String jobName) {
+    return cluster.getJob(jobName).regions().getLast().record().deployment();
   }
 
   private NodeAddress getMember() {

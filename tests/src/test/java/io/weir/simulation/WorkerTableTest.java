@@ -37,8 +37,33 @@ final class WorkerTableTest {
     assertThat(table.listKnown()).containsExactlyInAnyOrder(recent, latest);
   }
 
+  @Test
+  void endsTheStarvationOfAWorkerWhoseKeepalivesHaveStopped() {
+    NodeAddress suspect = startWorker("suspect");
+    NodeAddress witness = startWorker("witness");
+    sendKeepalives(List.of(suspect, witness), 5000);
+    table
+        .getKeepalives()
+        .recordKeepalive(suspect, new ControlMessage.Keepalive(List.of("region"), 900));
+    assertThat(table.isStarved(suspect)).isTrue();
+
+    sendKeepalives(List.of(witness), 4000);
+    startWorker("suspect");
+    assertThat(table.isStarved(suspect)).isFalse();
+    assertThat(table.getKeepalives().hasSuspect()).isFalse();
+  }
+
+  private void sendKeepalives(List<NodeAddress> senders, int durationMillis) {
+    var keepalive = new ControlMessage.Keepalive(List.of("region"), 0);
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 50) {
+      queue.scheduleAfterMillis(50, () -> {});
+      queue.runUntil(50, () -> false);
+      senders.forEach(sender -> table.getKeepalives().recordKeepalive(sender, keepalive));
+    }
+  }
+
   private NodeAddress startWorker(String id) {
-    var address = new NodeAddress(id, 1, "host", Map.of());
+    var address = new NodeAddress(id, 1, "host-of-" + id, Map.of());
     table.recordHeartbeat(
         address,
         new ControlMessage.Heartbeat(

@@ -62,11 +62,13 @@ public final class KeepaliveTable {
 
   /**
    * Returns true if {@code worker} stalls repeatedly, while a worker of another machine that sends
-   * keepalives for one of its regions runs normally.
+   * keepalives for one of its regions runs normally. The last keepalive can be lost, so a score
+   * expires.
    */
   public boolean starvesAlone(NodeAddress worker) {
     return senders.get(worker) instanceof Sender suspect
         && suspect.repeatedStallScore > 0
+        && suspect.history.isCurrentAt(workers.getMillis() - WorkerTable.SILENCE_MILLIS)
         && senders.entrySet().stream()
             .filter(other -> !other.getKey().sharesMachineWith(worker))
             .anyMatch(other -> isStarvedBeside(suspect, other.getValue()));

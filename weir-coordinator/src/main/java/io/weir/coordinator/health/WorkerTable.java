@@ -54,6 +54,9 @@ public final class WorkerTable {
 
     long lastSeenMillis;
 
+    /** True from {@link #expireOverdueWorkers} until its next heartbeat. It is no silence. */
+    boolean overdue;
+
     /** Fixed at its last heartbeat, so that a later shortage revives no silent worker. */
     long silenceTimeoutMillis = SILENCE_MILLIS;
 
@@ -161,6 +164,7 @@ public final class WorkerTable {
       worker.regularSinceMillis = getMillis();
     }
     worker.lastSeenMillis = getMillis();
+    worker.overdue = false;
     latestById.put(sender.id(), worker);
     worker.heartbeat = heartbeat;
     worker.load.recordHeartbeat(heartbeat, getMillis());
@@ -448,11 +452,9 @@ public final class WorkerTable {
   public void expireOverdueWorkers() {
     long overdueMillis = scaleTimeout(SILENCE_MILLIS / 2);
     for (Worker worker : workers.values()) {
-      if (getMillis() - worker.lastSeenMillis > overdueMillis
-          || keepalives.isOverdue(worker.address)) {
-        worker.silenceTimeoutMillis = SILENCE_MILLIS;
-        worker.lastSeenMillis = Math.min(worker.lastSeenMillis, getMillis() - SILENCE_MILLIS);
-      }
+      worker.overdue |=
+          getMillis() - worker.lastSeenMillis > overdueMillis
+              || keepalives.isOverdue(worker.address);
     }
   }
 
@@ -469,6 +471,8 @@ public final class WorkerTable {
   }
 
   boolean isResponsive(@Nullable Worker worker) {
-    return worker != null && getMillis() - worker.lastSeenMillis < worker.silenceTimeoutMillis;
+    return worker != null
+        && !worker.overdue
+        && getMillis() - worker.lastSeenMillis < worker.silenceTimeoutMillis;
   }
 }

@@ -39,8 +39,12 @@ final class Preparer {
   /** A request grows with the placement, and commits wait while it is encoded. */
   private static final long REQUEST_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** One worker's part of a round. */
-  record Result(boolean succeeded, long durationMillis) {}
+  /**
+   * One worker's part of a round.
+   *
+   * @param requested false if the leader has found no base, and so sent no request
+   */
+  record Result(boolean requested, boolean succeeded, long durationMillis) {}
 
   private final LeadershipPeriod period;
   private final JobStore store;
@@ -109,7 +113,7 @@ final class Preparer {
           next.thenComposeAsync(
                   deployment -> sendRequest(worker, deployment),
                   action -> period.scheduleAction(delayNanos, action))
-              .exceptionally(_ -> new Result(false, 0))
+              .exceptionally(_ -> new Result(!next.isCompletedExceptionally(), false, 0))
               .thenAcceptAsync(result -> results.put(worker, result), period);
     }
     return CompletableFuture.allOf(requests).thenApply(_ -> results);
@@ -146,7 +150,7 @@ final class Preparer {
     long startMillis = period.getMillis();
     return planning
         .prepareAttempt(worker, next)
-        .thenApply(succeeded -> new Result(succeeded, period.getMillis() - startMillis));
+        .thenApply(succeeded -> new Result(true, succeeded, period.getMillis() - startMillis));
   }
 
   /** With a checkpoint log, only some of the committed checkpoints are in the store. */

@@ -36,6 +36,12 @@ final class Standbys {
 
   private static final int MAX_FAILURE_COUNT = 3;
 
+  /** A worker's failures can be the store's, so it gets another trial after this time. */
+  private static final long FAILURE_LIFETIME_MILLIS = 120_000;
+
+  /** The consecutive rounds that a worker has failed. */
+  private record Failures(int roundCount, long expiryMillis) {}
+
   private final WorkerTable workers;
   private final WorkerLinks links;
   private final StandbySelector selector;
@@ -43,8 +49,10 @@ final class Standbys {
   private final Deployment deployment;
   private final boolean needed;
 
-  /** The consecutive rounds that each worker has failed. */
-  private final Map<NodeAddress, Integer> failureCounts = new HashMap<>();
+  private final Map<NodeAddress, Failures> failuresByWorker = new HashMap<>();
+
+  /** True if the leader could not read the store in the last round, so a failover would be slow. */
+  private boolean lacksBase;
 
   private Map<NodeAddress, NodeAddress> standbyByMember = Map.of();
   private long nextRoundMillis = Long.MIN_VALUE;
@@ -71,7 +79,7 @@ final class Standbys {
     if (!needed || workers.getMillis() < nextRoundMillis || !preparer.hasCheckpoint()) {
       return;
     }
-    failureCounts.keySet().removeIf(worker -> workers.getWorker(worker) == null);
+    failuresByWorker.values().removeIf(failures -> failures.expiryMillis() < workers.getMillis());
     standbyByMember = selector.selectStandbys(standbyByMember, listFailedWorkers());
     nextRoundMillis = Long.MAX_VALUE;
     overdueMillis = workers.getMillis() + OVERDUE_ROUND_MILLIS;
@@ -88,11 +96,12 @@ final class Standbys {
 
   /** Returns a member that has exceeded the short timeout which its standby allows, or null. */
   @Nullable NodeAddress findSilentMember() {
-    if (workers.getMillis() > overdueMillis) {
+    if (lacksBase || workers.getMillis() > overdueMillis) {
       return null;
     }
     return standbyByMember.entrySet().stream()
-        .filter(pair -> isPrepared(pair.getValue()) && !failureCounts.containsKey(pair.getValue()))
+        .filter(
+            pair -> isPrepared(pair.getValue()) && !failuresByWorker.containsKey(pair.getValue()))
         .filter(
             pair -> workers.getKeepalives().sendsKeepalives(pair.getKey(), deployment.job().id()))
         .filter(pair -> workers.getKeepalives().isSilent(pair.getKey(), pair.getValue()))
@@ -129,27 +138,37 @@ final class Standbys {
         workers.getMillis()
             + Math.clamp(PAUSE_PER_ROUND_TIME * roundMillis, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
     overdueMillis = Long.MAX_VALUE;
+    lacksBase = results.values().stream().anyMatch(result -> !result.requested());
+    if (lacksBase) {
+      return;
+    }
     byte[] request = new ControlMessage.RequestKeepalives(deployment.job().id()).encodeMessage();
     standbyByMember.forEach(
         (member, standby) -> {
           if (results.get(standby) instanceof Preparer.Result result && result.succeeded()) {
-            failureCounts.remove(standby);
+            failuresByWorker.remove(standby);
             Stream.of(member, standby).forEach(worker -> links.sendMessage(worker, request));
           } else {
-            failureCounts.merge(standby, 1, Integer::sum);
+            failuresByWorker.put(
+                standby,
+                new Failures(
+                    countFailures(standby) + 1, workers.getMillis() + FAILURE_LIFETIME_MILLIS));
           }
         });
   }
 
   private boolean isPrepared(NodeAddress standby) {
     return workers.getKeepalives().sendsKeepalives(standby, deployment.job().id())
-        && failureCounts.getOrDefault(standby, 0) < MAX_FAILURE_COUNT;
+        && countFailures(standby) < MAX_FAILURE_COUNT;
+  }
+
+  private int countFailures(NodeAddress worker) {
+    return failuresByWorker.get(worker) instanceof Failures failures ? failures.roundCount() : 0;
   }
 
   private Set<NodeAddress> listFailedWorkers() {
-    return failureCounts.entrySet().stream()
-        .filter(count -> count.getValue() >= MAX_FAILURE_COUNT)
-        .map(Map.Entry::getKey)
+    return failuresByWorker.keySet().stream()
+        .filter(worker -> countFailures(worker) >= MAX_FAILURE_COUNT)
         .collect(Collectors.toSet());
   }
 

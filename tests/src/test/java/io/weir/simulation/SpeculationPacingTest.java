@@ -49,6 +49,7 @@ final class SpeculationPacingTest {
     runUntilMillis(CLOSE_MILLIS + 1000);
 
     assertThat(callTimes).hasSize(countKeys());
+    assertThat(callTimes.getFirst() - (CLOSE_MILLIS - LEAD_MILLIS)).isBetween(0L, 300L);
     assertThat(callTimes.getLast()).isLessThan(CLOSE_MILLIS - LEAD_MILLIS / 10);
     assertThat(findMaxCallCount(250)).isLessThan(countKeys() / 5);
   }
@@ -134,7 +135,10 @@ final class SpeculationPacingTest {
     Duration lateness = Duration.ofMillis(LATENESS_MILLIS);
     SourceStream<Long> times =
         graph.readFrom(
-            "source0", source, EventTime.withinLogTime(time -> time, lateness, Duration.ZERO));
+            "source0",
+            source,
+            EventTime.<Long>withinLogTime(time -> time, lateness, Duration.ZERO)
+                .withFixedPartitions());
     times.getRejects().discard();
     times
         .keyBy(Long.class, time -> time)

@@ -21,8 +21,16 @@ import org.jspecify.annotations.Nullable;
  * @param closeSchedules those of the nearest aligned windows
  */
 public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules) {
-  /** Each window has results when the log time is {@code delayMillis} past its end. */
-  public record CloseSchedule(WindowBounds bounds, long delayMillis) {
+  /**
+   * Each window has results when the log time is {@code delayMillis} past its end.
+   *
+   * @param leadMillis how much earlier their speculation starts, or 0
+   */
+  public record CloseSchedule(WindowBounds bounds, long delayMillis, long leadMillis) {
+    public CloseSchedule(WindowBounds bounds, long delayMillis) {
+      this(bounds, delayMillis, 0);
+    }
+
     private long findCloseAfter(long time) {
       if (time == Times.END) {
         return Times.END;
@@ -50,7 +58,11 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
         long latenessMillis =
             graph.getInputProperties(edge.consumer(), edge.input().port()).latenessMillis();
         WindowBounds bounds = WindowBounds.createBounds(windows, ZoneId::getRules);
-        schedules.add(new CloseSchedule(bounds, latenessMillis));
+        long leadMillis =
+            operation instanceof Operation.AggregateWindows<?, ?, ?> aggregate
+                ? aggregate.getSpeculationLeadMillis(latenessMillis)
+                : 0;
+        schedules.add(new CloseSchedule(bounds, latenessMillis, leadMillis));
         if (operation instanceof Operation.AggregateWindows<?, ?, ?> aggregate
             && aggregate.early() != null) {
           schedules.add(new CloseSchedule(bounds, aggregate.early().delayMillis()));
@@ -72,6 +84,19 @@ public record EdgeDemand(boolean needsMarker, Set<CloseSchedule> closeSchedules)
       closeTime = Math.min(closeTime, schedule.findCloseAfter(time));
     }
     return closeTime;
+  }
+
+  /** Returns the first log time after {@code time} that starts a lead, or {@link Times#END}. */
+  long findLeadAfter(long time) {
+    return closeSchedules.stream()
+        .filter(schedule -> schedule.leadMillis() > 0)
+        .map(
+            schedule ->
+                new CloseSchedule(
+                    schedule.bounds(), schedule.delayMillis() - schedule.leadMillis()))
+        .mapToLong(schedule -> schedule.findCloseAfter(time))
+        .min()
+        .orElse(Times.END);
   }
 
   /** Returns null unless {@code operation} has aligned windows. */

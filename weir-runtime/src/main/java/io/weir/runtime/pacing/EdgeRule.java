@@ -35,6 +35,9 @@ public final class EdgeRule {
 
   private static final long MIN_LARGE_DELTA_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Limits the flushes that start a speculation, of which a replay would have many. */
+  private static final long MIN_LEAD_FLUSH_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** What consumes the edge. */
   public enum Consumer {
     SINK,
@@ -67,6 +70,10 @@ public final class EdgeRule {
   /** When a marker or a flush last carried a new close. It limits the flushes of a replay. */
   private long closeSendNanos;
 
+  /** The time at which the consumers' next speculation starts. */
+  private long unflushedLeadTime;
+
+  private long nextLeadFlushNanos;
   private long markerTimeoutNanos;
 
   public EdgeRule(
@@ -92,6 +99,8 @@ public final class EdgeRule {
     unflushedCloseTime = nextCloseTime;
     unsentCloseTime = nextCloseTime;
     closeSendNanos = nowNanos;
+    unflushedLeadTime = demand.findLeadAfter(time);
+    nextLeadFlushNanos = nowNanos + MIN_LEAD_FLUSH_NANOS;
     recordMarker(minIntervalNanos, nowNanos);
   }
 
@@ -116,6 +125,10 @@ public final class EdgeRule {
   /** {@code complete} is false if a channel lacked the credit. */
   public void recordFlush(boolean complete, long nowNanos) {
     recordSend(nowNanos);
+    if (hasUnflushedLead()) {
+      unflushedLeadTime = complete ? demand.findLeadAfter(time) : unflushedLeadTime;
+      nextLeadFlushNanos = nowNanos + (complete ? MIN_LEAD_FLUSH_NANOS : markerTimeoutNanos);
+    }
     if (complete) {
       flushedRecordCount = recordCount;
       flushedTime = time;
@@ -167,7 +180,7 @@ public final class EdgeRule {
 
   /** Returns true if no output waits for a flush at this time. */
   public boolean canDeferFlush() {
-    return onlyReportsTime() && time < unflushedCloseTime;
+    return onlyReportsTime() && time < unflushedCloseTime && !hasUnflushedLead();
   }
 
   /** Returns the time until the next flush, or {@link RequestRule#NEVER}. */
@@ -190,7 +203,15 @@ public final class EdgeRule {
       long previousNanos = time >= unsentCloseTime ? closeSendNanos : flushNanos;
       delayNanos = Math.min(delayNanos, previousNanos + markerTimeoutNanos - nowNanos);
     }
+    if (hasUnflushedLead()) {
+      delayNanos = Math.min(delayNanos, nextLeadFlushNanos - nowNanos);
+    }
     return Math.max(0, delayNanos);
+  }
+
+  /** The periodic flushes of a wide edge are seconds apart, which would shorten the lead. */
+  private boolean hasUnflushedLead() {
+    return time >= unflushedLeadTime && time != Times.END;
   }
 
   private void recordSend(long nowNanos) {

@@ -176,6 +176,34 @@ final class EdgeRuleTest {
   }
 
   @Test
+  void flushesTheStartOfASpeculationAtOnceExceptInAReplay() {
+    var schedule =
+        new EdgeDemand.CloseSchedule(WindowBounds.createTumblingBounds(60_000), 5000, 4500);
+    var demand = new EdgeDemand(false, Set.of(schedule));
+    var rule = new EdgeRule(demand, EdgeRule.Consumer.FINAL_WINDOWS, 16, 2800, 1, 0);
+    rule.recordProgress(1, 10_000);
+    rule.recordFlush(true, 0);
+    long nowNanos = MILLISECONDS.toNanos(50_000);
+    rule.recordProgress(2, 60_498);
+    rule.recordFlush(true, nowNanos);
+    rule.recordProgress(3, 60_499);
+    assertThat(rule.getFlushDelayNanos(nowNanos)).isPositive();
+
+    rule.recordProgress(3, 60_500);
+    assertThat(rule.getFlushDelayNanos(nowNanos)).isZero();
+    assertThat(rule.canDeferFlush()).isFalse();
+    assertThat(rule.getMillisUntilClose()).isEqualTo(4500);
+    rule.recordFlush(false, nowNanos);
+    assertThat(rule.canDeferFlush()).isFalse();
+    rule.recordFlush(true, nowNanos);
+
+    rule.recordProgress(4, 65_000);
+    rule.recordFlush(true, nowNanos);
+    rule.recordProgress(5, 120_500);
+    assertThat(rule.getFlushDelayNanos(nowNanos)).isPositive();
+  }
+
+  @Test
   void findsTheFirstCloseAfterAnyTime() {
     var random = new Random(1);
     for (int count = 0; count < 10_000; count++) {

@@ -47,6 +47,7 @@ final class WindowApiTest {
   @Test
   void firesSlidingWindowsWhenTheWatermarkReachesTheirEnd() {
     try (var driver = startCount(Windows.sliding(ofMillis(30), ofMillis(20)))) {
+      confirmFirstTime(driver);
       driver.pipeInput("events", new Event("a", 25, 1), new Event("a", 29, 1));
       assertThat(readLines(driver)).isEmpty();
       driver.pipeInput("events", new Event("a", 30, 1));
@@ -59,6 +60,7 @@ final class WindowApiTest {
   @Test
   void endsASessionExactlyOneGapAfterItsLastRecord() {
     try (var driver = startCount(Windows.session(ofMillis(10)))) {
+      confirmFirstTime(driver);
       driver.pipeInput(
           "events", new Event("a", 5, 1), new Event("a", 14, 1), new Event("b", 23, 1));
       assertThat(readLines(driver)).isEmpty();
@@ -219,8 +221,19 @@ final class WindowApiTest {
     return new JobTestDriver(createAggregateJob(windows, Aggregation.count()), Map.of());
   }
 
+  /**
+   * Gives the partition a negative log time, with records of a key that {@link #readLines} omits.
+   */
+  private static void confirmFirstTime(JobTestDriver driver) {
+    for (long time = -10_000; time < 0; time += 2_000) {
+      driver.pipeInput("events", new Event("first", time, 1));
+    }
+  }
+
   private static List<String> readLines(JobTestDriver driver) {
-    return driver.readOutput("lines", String.class);
+    return driver.readOutput("lines", String.class).stream()
+        .filter(line -> !line.startsWith("first "))
+        .toList();
   }
 
   private static KeyedStream<String, Event> keyByName(DataStream<Event> events) {
@@ -258,9 +271,7 @@ final class WindowApiTest {
         operators
             .apply(
                 graph.readFrom(
-                    "events",
-                    source,
-                    EventTime.withBoundedDisorder(Event::time, disorder).withoutJumpConfirmation()))
+                    "events", source, EventTime.withBoundedDisorder(Event::time, disorder)))
             .writeTo(
                 "lines", KafkaSink.<String>ofStringKey(kafka, "lines", _ -> null, (_, _) -> {}));
   }

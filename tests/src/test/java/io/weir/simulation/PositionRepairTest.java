@@ -81,7 +81,9 @@ final class PositionRepairTest {
 
   @SeededTest(seedCount = 4)
   void detectsRetentionInAnAddedPartition(long seed) {
-    run = new ScriptedLogRun(seed, directory, time -> time.withoutJumpConfirmation());
+    run = new ScriptedLogRun(seed, directory, time -> time);
+    // The log reports an added partition only when the source's time advances.
+    run.appendToAll(ScriptedLogRun.CONFIRMING_COUNT);
     run.log.checksStartOffsets = true;
     checkOutputAfterRestart();
     boolean stopsJob = seed % 2 == 0;

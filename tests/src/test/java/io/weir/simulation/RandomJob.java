@@ -245,10 +245,18 @@ final class RandomJob extends CheckedJob {
             1 + random.nextInt(100),
             DURATION_MILLIS,
             _ -> new Operators.Version(random.nextInt(Operators.GROUP_COUNT), random.nextInt(10)));
-    sources.add(versions);
+    addSource(versions);
     boolean broadcast = input.fused() && !hasBroadcastJoin && random.nextInt(3) == 0;
     hasBroadcastJoin |= broadcast;
     return Operators.addJoin(id, input, versions, broadcast);
+  }
+
+  /** In some sources, a first time waits for further records or for the end of the input. */
+  private void addSource(SimulatedSource<?> source) {
+    if (source.listEntries().size() % 5 == 0) {
+      source.requireFirstTimeConfirmation();
+    }
+    sources.add(source);
   }
 
   /** Some records are late, and some are far larger than a channel's credit. */
@@ -256,7 +264,7 @@ final class RandomJob extends CheckedJob {
     SimulatedSource<Event> source =
         Event.createSource(
             queue, commits, id, 1100, logTime -> logTime + 100 - random.nextInt(450), 100);
-    sources.add(source);
+    addSource(source);
     boolean publishesRejects = random.nextBoolean();
     var rejects = new ExpectedOutput(queue, "rejects" + id);
     SimulatedSink rejectSink = publishesRejects ? createSink(rejects) : null;

@@ -88,9 +88,10 @@ final class RewindTest {
       runFor(1000);
     }
     waitUntil(cluster.callLeader(leader -> leader.stopJob("job"))::isDone);
-    // The remaining items span enough time to confirm the first.
-    int offset = queue.random.nextInt(ITEM_COUNT / 4);
+    int offset = queue.random.nextInt(ITEM_COUNT / 2);
     setPosition(offset).join();
+    // The remaining items may span too little time to confirm the first.
+    appendItems();
 
     expectCounts("second", offset, Long.MIN_VALUE);
     updateJob(NEW_WINDOW);

@@ -23,6 +23,9 @@ import java.util.function.UnaryOperator;
  * lateness, and a rejected record is a violation.
  */
 final class ScriptedLogRun {
+  /** So many rounds of {@link #appendToAll} confirm a partition's first time. */
+  static final int CONFIRMING_COUNT = 510;
+
   final EventQueue queue;
   final ScriptedLog log;
   final SimulatedCluster cluster;

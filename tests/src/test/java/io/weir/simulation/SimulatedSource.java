@@ -43,6 +43,9 @@ final class SimulatedSource<T> implements Source<T> {
 
   private int maxCountDelayMillis;
 
+  /** Gives a partition a log time, since most inputs are too short to confirm their first one. */
+  private boolean trustsSecondRecord = true;
+
   /** Null for a source that ends with its last record. */
   private BooleanSupplier endCondition;
 
@@ -143,6 +146,11 @@ final class SimulatedSource<T> implements Source<T> {
    */
   void keepOpenUntil(BooleanSupplier condition) {
     endCondition = condition;
+  }
+
+  /** Leaves the first time of each partition to the confirmation of jumps. */
+  void requireFirstTimeConfirmation() {
+    trustsSecondRecord = false;
   }
 
   /** Lets a job start from a savepoint that precedes acknowledged records. */
@@ -321,8 +329,7 @@ final class SimulatedSource<T> implements Source<T> {
           record.offset = entry.offset();
           record.nextOffset = entry.offset() + 1L;
           record.timestamp = entry.logTime();
-          // Confirms the first time, for which most inputs are too short.
-          record.logAppendTime = entry.offset() == 1;
+          record.logAppendTime = trustsSecondRecord && entry.offset() == 1;
           record.array = new byte[1];
           record.valueLength = 1;
           if (!output.emitRecord(record, (_, _, _) -> decodeEntry(entry))

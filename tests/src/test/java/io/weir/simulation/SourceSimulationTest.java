@@ -15,7 +15,8 @@ final class SourceSimulationTest {
 
   @SeededTest(seedCount = 6)
   void acceptsPunctualRecordsOfAddedPartitions(long seed) {
-    var run = new ScriptedLogRun(seed, directory, EventTime::withoutJumpConfirmation);
+    var run = new ScriptedLogRun(seed, directory, time -> time);
+    run.appendToAll(ScriptedLogRun.CONFIRMING_COUNT);
     for (int round = 0; round < 4; round++) {
       run.appendToAll(100);
       run.log.addPartition();
@@ -32,10 +33,8 @@ final class SourceSimulationTest {
 
   @SeededTest(seedCount = 1)
   void requestsNoCountOfFixedPartitions(long seed) {
-    var run =
-        new ScriptedLogRun(
-            seed, directory, time -> time.withFixedPartitions().withoutJumpConfirmation());
-    run.appendToAll(1);
+    var run = new ScriptedLogRun(seed, directory, EventTime::withFixedPartitions);
+    run.appendToAll(ScriptedLogRun.CONFIRMING_COUNT);
     long lastTime = run.queue.getMillis();
     run.appendToAll(1);
 
@@ -47,7 +46,7 @@ final class SourceSimulationTest {
   void judgesOnlyAReachablePartitionIdle(long seed) {
     var run =
         new ScriptedLogRun(seed, directory, time -> time.withIdleTimeout(Duration.ofSeconds(2)));
-    run.appendToAll(510);
+    run.appendToAll(ScriptedLogRun.CONFIRMING_COUNT);
     run.waitForOutput();
     run.log.reachable = false;
     long outageMillis = run.appendExpected(0).timestamp();

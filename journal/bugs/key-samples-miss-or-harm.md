@@ -6,4 +6,5 @@
 - **Fix.** No one size avoids both, so all numbers double from each sample to the next, up to the largest `int`. The samples end once a call allocates 64 KiB more than the first one.
 - **Test.** `FunctionUpdateTest.refusesAnotherIntComponentUnderEachDivisor` and `passesNoLargeSizeToAKeyFunctionThatAllocatesByIt`.
 - **Cost.** At most as many calls as before. A function that allocates by a value for only a few of the samples can still meet a large one first.
-- **Open.** Two functions can agree on all samples and differ on real records, which is an expected failure.
+- **Open.** Two functions can agree on all samples and differ on real records, which is an expected failure. No finite set of records, real or generated, proves that two functions are equal.
+- **Not tried.** Keeping real records in each checkpoint would find more changes. But only a task could compare them, so an accepted update would fail afterwards. It would also fail one that moves a normalization from the key function to an earlier `map`, which is correct.

@@ -9,4 +9,4 @@
 
 **Cost.** The first load of a compacted table fetches it twice. The second read does not decode the records, and blocks the other partitions of its task.
 
-**Open.** A restart or a compaction during that load leaves the earlier records unconfirmed. A replayed lookup of such a key then [stops](new-key-stops-replay.md) if the key has a later version.
+**Open.** A restart or a compaction during that load leaves the earlier records unconfirmed if they have too many ranges of offsets to compare. A replayed lookup of such a key then [stops](new-key-stops-replay.md) if the key has a later version.

@@ -140,6 +140,7 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
   private final class Reader implements SourceReader<Entry> {
     private final Runnable wakeUp;
     private final Map<Integer, Long> offsets = new TreeMap<>();
+    private final Map<Integer, LogGaps> openGaps = new TreeMap<>();
     private boolean reportsGaps;
     private boolean due;
     private boolean closed;
@@ -155,7 +156,8 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
     }
 
     @Override
-    public void requestGapReports() {
+    public void requestGapReports(Map<Integer, LogGaps> earlierGaps) {
+      openGaps.putAll(earlierGaps);
       reportsGaps = true;
     }
 
@@ -225,25 +227,33 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
         firstOffset = 0;
       }
       if (!missing.isEmpty()) {
-        output.reportGaps(
-            partition,
+        var gaps =
             new LogGaps(
                 missing.getFirst(),
                 missing.getLast(),
                 endOffsets[partition],
                 firstOffset,
-                findUniqueEndOffset(partition)));
-        var boundaries = new ArrayList<Long>();
-        for (long offset = startOffsets[partition]; offset <= firstOffset; offset++) {
-          boolean retained = offset == firstOffset || partitions.get(partition).containsKey(offset);
-          if (retained == (boundaries.size() % 2 == 0)) {
-            boundaries.add(offset);
-          }
+                findUniqueEndOffset(partition));
+        openGaps.put(partition, gaps);
+        output.reportGaps(partition, gaps);
+      }
+      if (openGaps.get(partition) instanceof LogGaps gaps && lastOffset + 1 >= gaps.endOffset()) {
+        openGaps.remove(partition);
+        reportRetainedOffsets(partition, gaps.intactOffset(), output);
+      }
+    }
+
+    private void reportRetainedOffsets(int partition, long endOffset, SourceOutput<Entry> output) {
+      var boundaries = new ArrayList<Long>();
+      for (long offset = startOffsets[partition]; offset <= endOffset; offset++) {
+        boolean retained = offset == endOffset || partitions.get(partition).containsKey(offset);
+        if (retained == (boundaries.size() % 2 == 0)) {
+          boundaries.add(offset);
         }
-        if (firstOffset > startOffsets[partition]) {
-          output.reportRetainedOffsets(
-              partition, new RetainedOffsets(startOffsets[partition], boundaries));
-        }
+      }
+      if (endOffset > startOffsets[partition]) {
+        output.reportRetainedOffsets(
+            partition, new RetainedOffsets(startOffsets[partition], boundaries));
       }
     }
 

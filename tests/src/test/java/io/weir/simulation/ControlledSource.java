@@ -2,6 +2,7 @@ package io.weir.simulation;
 
 import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.KeyDecoder;
+import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.OffsetRange;
 import io.weir.api.connector.Source;
 import io.weir.api.connector.SourceOutput;
@@ -86,8 +87,8 @@ record ControlledSource<T>(Source<T> source, UpdateScenario scenario, String reg
       }
 
       @Override
-      public void requestGapReports() {
-        reader.requestGapReports();
+      public void requestGapReports(Map<Integer, LogGaps> openGaps) {
+        reader.requestGapReports(openGaps);
       }
 
       @Override

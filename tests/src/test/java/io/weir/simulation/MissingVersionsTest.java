@@ -356,6 +356,24 @@ final class MissingVersionsTest {
     assertNoWrongRow();
   }
 
+  @SeededTest(seedCount = 4)
+  void publishesNoRowWithALostVersionAfterARestartBeforeTheEndOfItsGap(long seed) {
+    createScenario(seed);
+    parameters.put("filter", "true");
+    stopAfterAllKeys();
+    replaceVersion(3, FILTERED_ID);
+    for (int count = 0; count < 200; count++) {
+      versions.appendEntry(versions.history.size(), 5);
+    }
+    versions.fetchSize = 1;
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    scenario.advanceClock(2000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+
+    assertNoWrongRow();
+  }
+
   /** The log has both versions of key 5, so the later one has replaced no record. */
   @SeededTest(seedCount = 4)
   void joinsAVersionFromBeforeTheStopWhoseSuccessorIsNotCompacted(long seed) {

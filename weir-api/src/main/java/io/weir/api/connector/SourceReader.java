@@ -142,8 +142,11 @@ public interface SourceReader<T> extends AutoCloseable {
   /**
    * Requests, before the first poll, a call of {@link SourceOutput#reportGaps} for all records that
    * the log removes before they are read. The default suits a log that removes none.
+   *
+   * @param openGaps by partition, those that an earlier reader has reported, and whose end it has
+   *     not reached. This reader completes their reports.
    */
-  default void requestGapReports() {}
+  default void requestGapReports(Map<Integer, LogGaps> openGaps) {}
 
   /**
    * Advises that one partition's backlog may be read up to {@code lead} of log time ahead of the

@@ -43,6 +43,11 @@ final class GapDetector {
   /** True from a repair, which accepts lost tombstones, until the fetches reach the log's end. */
   private boolean repaired;
 
+  /** Takes the last report of an earlier reader. Must precede the first fetch. */
+  void resumeGaps(LogGaps gaps) {
+    openGaps = gaps;
+  }
+
   /** Passes the pending reports to {@code output}. */
   void sendReports(SourceOutput<?> output) {
     while (reports.poll() instanceof Consumer<SourceOutput<?>> report) {

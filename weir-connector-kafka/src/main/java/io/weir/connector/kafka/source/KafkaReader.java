@@ -2,6 +2,7 @@ package io.weir.connector.kafka.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -36,6 +37,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
   private final @Nullable PreparingCursor preparing;
   private final DeferredBatches deferred;
   private @Nullable FetchedBatches current;
+  private Map<Integer, LogGaps> openGaps = Map.of();
   private int partitionCount;
   private boolean started;
 
@@ -119,6 +121,14 @@ public final class KafkaReader<T> implements SourceReader<T> {
   public boolean pollRecords(SourceOutput<T> output) throws IOException {
     if (!started) {
       started = true;
+      cursors.forEach(
+          (partition, partitionCursor) -> {
+            // After a repair, the gaps can be those of another log.
+            if (partitionCursor.identity.lastBatch() != null
+                && openGaps.get(partition) instanceof LogGaps gaps) {
+              partitionCursor.gaps.resumeGaps(gaps);
+            }
+          });
       fetcher.startThread();
     }
     if (fetcher.getPartitionCount() > partitionCount) {
@@ -214,7 +224,8 @@ public final class KafkaReader<T> implements SourceReader<T> {
   }
 
   @Override
-  public void requestGapReports() {
+  public void requestGapReports(Map<Integer, LogGaps> gapsByPartition) {
+    openGaps = gapsByPartition;
     fetcher.requestGapReports();
   }
 

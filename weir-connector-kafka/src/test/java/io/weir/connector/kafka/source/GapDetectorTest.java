@@ -123,6 +123,27 @@ final class GapDetectorTest {
   }
 
   @Test
+  void reportsTheRetainedOffsetsOfAGapThatAnEarlierReaderHasPassed() throws Exception {
+    broker.batches = offset -> offset == 1 ? null : createKeyedBatch(offset, 1);
+    var source =
+        TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC);
+    String identity;
+    try (var reader = new TestReader(source, 0)) {
+      reader.pollUntil(() -> reader.nextOffsets.getOrDefault(0, 0L) == END_OFFSET);
+      identity = reader.reader.getLogIdentity(0);
+    }
+    broker.setRecordCount(END_OFFSET + 2);
+
+    try (var reader = new TestReader(source)) {
+      reader.reader.requestGapReports(Map.of(0, new LogGaps(1, 1, END_OFFSET + 2, 2)));
+      reader.restorePartition(END_OFFSET, identity);
+
+      assertThat(reader.readValues(2)).hasSize(2);
+      assertThat(reader.retainedOffsets).isEqualTo(RETAINED_OFFSETS);
+    }
+  }
+
+  @Test
   void endsTheUniqueKeysAtTheFirstRepeatedOne() throws Exception {
     broker.batches =
         offset ->
@@ -202,7 +223,7 @@ final class GapDetectorTest {
     broker.setRecordCount(11);
 
     try (var reader = new TestReader(source)) {
-      reader.reader.requestGapReports();
+      reader.reader.requestGapReports(Map.of());
       reader.restorePartition(END_OFFSET, identity);
 
       assertThat(reader.readValues(2)).hasSize(2);
@@ -220,7 +241,7 @@ final class GapDetectorTest {
     var source =
         TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC);
     try (var reader = new TestReader(source, startOffset)) {
-      reader.reader.requestGapReports();
+      reader.reader.requestGapReports(Map.of());
       reader.pollUntil(() -> reader.nextOffsets.getOrDefault(0, 0L) == END_OFFSET);
       return reader.gaps;
     }

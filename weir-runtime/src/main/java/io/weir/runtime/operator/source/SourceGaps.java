@@ -5,6 +5,7 @@ import io.weir.api.connector.RetainedOffsets;
 import io.weir.api.connector.SourceCursor;
 import io.weir.api.connector.SourceRecord;
 import io.weir.runtime.operator.OperatorContext;
+import io.weir.runtime.record.OrderedOffsets;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.record.VersionGap;
@@ -66,6 +67,22 @@ final class SourceGaps {
           .filter(gap -> feedsVersions && context.ownsPartition(Origins.getPartition(gap.origin())))
           .forEach(closedGaps::add);
     }
+  }
+
+  /** Returns the argument of {@link io.weir.api.connector.SourceReader#requestGapReports}. */
+  Map<Integer, LogGaps> listOpenGaps() {
+    var result = new TreeMap<Integer, LogGaps>();
+    openGaps.forEach(
+        (partition, gap) ->
+            result.put(
+                partition,
+                new LogGaps(
+                    OrderedOffsets.getLogOffset(gap.firstOffset),
+                    OrderedOffsets.getLogOffset(gap.lastOffset),
+                    OrderedOffsets.getLogOffset(gap.endOffset),
+                    OrderedOffsets.getLogOffset(gap.intactOffset),
+                    OrderedOffsets.getLogOffset(gap.uniqueEndOffset))));
+    return result;
   }
 
   /** Implements {@link io.weir.api.connector.SourceOutput#reportGaps}. */

@@ -534,7 +534,7 @@ public final class SourceOperator implements Operator, SourceOutput<Object> {
       created.requestFairReads();
     }
     if (feedsVersions) {
-      created.requestGapReports();
+      created.requestGapReports(gaps.listOpenGaps());
     }
     return created;
   }

@@ -38,3 +38,4 @@ These are three alternating runs on a shared machine, for the decoder, the posit
 
 By its objects' sizes, a source needs up to about 6 MB of heap for a PostgreSQL table, outside the worker's budget.
 After a restart, a reader's first event waits while up to 32,768 offsets of the topic are read again. With 30,000 small events, a join's result took 2.4 s after a resumption, as it did later, with an idle timeout of 2 s.
+With 600 partitions, the results after a start or resumption took 2.2 to 3.0 s on a saturated machine. The scans of a long repetition have not been timed.

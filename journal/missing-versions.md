@@ -60,4 +60,5 @@ Without a gap, each lookup has two more comparisons, and each fetched batch of v
 | 0.4.0 | 254, 249, 290 |
 | 68a666c1 | 269, 258, 309 |
 
+A new job over a compacted partition of 90 MB reads it three times. Its first results took 6 and 5 s, against 3 and 3 s with 0.4.0, in alternating runs on 4 cores of a saturated machine.
 The comparison of offsets and the scan from a transaction marker have not been timed.

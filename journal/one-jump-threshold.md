@@ -34,7 +34,7 @@ Where a refutation can reject a record, it needs four consecutive records too. [
 - Before a sorted operator, `t, T, t, T, T, T, T` is either a delayed record after a pause, or a misdated one just before it. Log times cannot decrease there, so one of the two is a reject, and it is the delayed one.
   Without a sorted operator, both keep their times.
 - With `withMaxJump`, two misdated first records that are at least 5 s apart equal a sparse log.
-- Stopped clocks that outnumber the correct ones refute their jumps. Before a temporal join, those are rejects once they exceed four reporting intervals.
+- Stopped clocks equal a correct batch beside a fast clock. [A later decision](stopped-or-fast-clock.md) replaces the two rows on them above.
 
 ## Evidence
 

@@ -10,4 +10,4 @@
 
 **Test.** `JumpThresholdPropertyTest.ignoresRecordsThatAreDatedAhead`; `CorrectInputTest.closesWindowsAfterAClockHasStopped`.
 
-**Cost.** Time waits, until `withMaxJump`, if stopped clocks leave no four correct records in a row or outnumber them.
+**Cost.** Time waits, until `withMaxJump`, if stopped clocks leave no four correct records in a row.

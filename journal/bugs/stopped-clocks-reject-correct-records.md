@@ -1,20 +1,22 @@
 # Stopped clocks make correct records rejects before a temporal join
 
-**Found by** independent testing of [the single threshold](../one-jump-threshold.md).
+**Found by** independent testing of [the single threshold](../one-jump-threshold.md), and of its first correction.
 
 **Symptom.** Of four meters that report each quarter-hour, one's clock stopped. 738 of the others' 900 readings were `FUTURE` rejects. Release 0.4.0 joined them.
 
 **Cause.** Four jumps never followed each other. A held run must be decided at 1,000 entries, at a later confirmation or at the end of the input, and that rejected the jumps beyond four reporting intervals.
 
-**Fix.** That decision loses either the jumps or the records between them, so it now keeps the larger group. It confirms the lowest jump if the reporting interval explains it, no record between them has advanced the log time, and there are at least four jumps and no fewer than such records.
-A source that holds no records still waits, since that loses nothing.
+**First attempt.** That decision kept the larger group. One stopped clock of two then lost 995 of 1,200 readings in 2 of 8 partitions, and [misdated records won the vote](misdated-records-outvote-correct-ones.md) too.
 
-**Test.** `JumpThresholdPropertyTest.rejectsNoCorrectRecordBesideAStoppedClock`.
+**Fix.** [Both groups keep their own times, and the log time waits](../stopped-or-fast-clock.md). Before a sorted operator, the job fails and names `withMaxJump`.
 
-**Cost.** The readings wait until that decision, or until the job declares `withMaxJump`, as the status advises. A misdated majority that meets those conditions makes the correct minority `LATE`.
+**Test.** In `JumpThresholdPropertyTest`, `rejectsNoCorrectRecordBesideStoppedClocks` and the three tests after it.
+
+**Cost.** Without four running clocks in a row, no window closes until the declaration.
 
 ## What remains
 
-Stopped clocks that outnumber the running ones, or at least four in a row that equal their number, still refute their jumps. `rejectsNoCorrectRecordBesideAMajorityOfStoppedClocks` shows it.
-Release 0.4.0 confirmed the jumps after 16 refutations, which is what [scattered misdated records](isolated-misdated-records-confirm-jump.md) exploited. Waiting instead only moves the rejects to the 1,000th entry.
-- **Also open.** Independent testing of 60ab15aa showed it with one stopped clock of two, in 2 of 8 partitions: if a run ends with two stopped records, the others lead by one, and all jumps are rejected. Release 0.4.0 rejects none of them.
+If the clocks had stopped before the job started, they set its log time, and the others' jumps do not continue it. Four stopped records in a row then refute those jumps, unless more jumps preceded them.
+That log equals [a correct batch with the scattered records of a wrong year](isolated-misdated-records-confirm-jump.md), which must not wait in a join for that year. `rejectsNoCorrectRecordBesideAMajorityThatStoppedLongAgo` shows it.
+
+Before a sorted operator, a clock with fewer than four interrupted reports can be rejected too, since it equals a few misdated records.

@@ -16,3 +16,12 @@
 
 If the slower clock's records are dense, the log has not reached the other's when it decides them, and they are rejects as in 0.4.0. `rejectsNoVersionOfTwoDenseProducersWithUnequalClocks` shows it.
 Accepting them would let one misdated record move the next 5 minutes of versions. `withMaxJump` declares that such steps are regular.
+
+No default can accept them: the log equals one that `ignoresRecordsThatAreDatedAhead` draws, with a record 20 s ahead before each correct one, and a sorted function cannot take both groups at their own times.
+
+| option | verdict |
+| --- | --- |
+| confirm the faster clock | The other's records take its time, silently. |
+| give the faster clock's records the log time | A misdated version takes effect early. |
+| fail the job | One misdated record would stop a job that now only rejects it. Without a sink for rejects, it fails already. |
+| name `withMaxJump` in the reject (chosen) | `rejectsNoVersionOfTwoDenseProducersWhoseSkewIsDeclared` shows the way on. |

@@ -153,7 +153,7 @@ final class JumpThresholdPropertyTest {
   void rejectsNoCorrectRecordBesideStoppedClocks(int seed) {
     var random = new Random(31L * seed);
     int meterCount = random.nextInt(2, 8);
-    // A sorted function needs four interrupted reports, so no four running clocks are adjacent.
+    // A sorted function rejects a clock that is confirmed before its fourth report.
     boolean sorted = getConsumer(seed) == Consumer.SORTED_JOIN;
     int runningCount = sorted ? 1 : random.nextInt(1, meterCount);
     int quarterCount = seed % 2 == 0 ? random.nextInt(30, 60) : 1_400 / meterCount;
@@ -228,6 +228,14 @@ final class JumpThresholdPropertyTest {
       log.add(new Event("last" + index, time, ""));
     }
     assertKeepsCorrectRecords(seed, EventTime.ofLogTime(), log);
+  }
+
+  @Test
+  @ExpectedFailure(value = "misdated-record-before-sorted-operator", message = ":LATE")
+  void ignoresAMisdatedRecordNearTheNextReportBeforeASortedFunction() {
+    List<Event> log = createCorrectRecords(new Shape(QUARTER, 10));
+    log.add(59, new Event(FAULTY_KEY, log.get(59).time() + 10 * MINUTE, ""));
+    assertKeepsCorrectRecords(2, EventTime.withBoundedDisorder(Event::time, Duration.ZERO), log);
   }
 
   @Test

@@ -14,5 +14,15 @@
 - **Test.** The expected failure `FlowControlTest.keepsThroughputBesideADelayedChannel`; any other violated condition fails it. The scenario `DELAYED_CHANNEL_UNKEYED` requires the promise without the merge.
 - **P4.** The merge's other inputs are related edges, so P4 does not cover them. The scenario had become an expected failure as a whole, which left P4 untested for a keyed sink. It now has an unconnected pipeline in the same job, on the same links, which must keep half of its throughput.
   The merge must also keep taking records and committing. Only its own throughput is still an expected failure, now `keepsTheThroughputOfAMergeWithADelayedChannel`.
-- **Considered, not built: a source stamps one round ahead.** Its frontier then covers the next checkpoint interval of the other channels, as lookahead does in a conservative parallel simulation.
+- **A source stamps one round ahead.** Its frontier then covers the next checkpoint interval of the other channels, as lookahead does in a conservative parallel simulation.
   Always on, that delays the source's output by one checkpoint. Switched on after a late marker, it takes effect two delays later, since the new frontier travels on the delayed channel.
+- **Two prototypes, neither kept.** `benchmarks/workloads/flow/run delayed-channel --duration 4 --rate 10000` ran once for each, on 12 cores of a shared machine, with exact output.
+
+  | design | records/s of the merge in the three delays | longest commit interval |
+  | --- | --- | --- |
+  | unchanged | 34,000, 36,000, 32,000 | 2.0 s |
+  | The merge spills up to `weir.max-waiting-bytes`. | 1,590,000, 317,000, 352,000 | 3.1 s |
+  | A task with fewer than 256 records in a round always stamps one round ahead. | 2,170,000, 2,070,000, 2,050,000 | 2.0 s |
+
+  The last keeps the whole throughput, but only because this scenario's delayed source has 100 records/s. By its rule it does nothing above 128 records/s, and without any fault it delays each sparse partition beside a busy one by a checkpoint.
+  A fix must select the source by its late markers, which only the merge observes.

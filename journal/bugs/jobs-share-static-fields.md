@@ -8,3 +8,4 @@
 - **Rejected.** New classes after every exception: a job that fails for hours would leak whatever its static fields have started, and compile its code again in each attempt.
 - **Test.** `JobClassesTest`.
 - **Cost.** Each job, and each update of a parameter, loads and compiles the JAR's classes anew. Rescales, `weir.` parameters and restarts keep them.
+- **Caused** [a leak through static threads, and failures of native libraries](replaced-classes-keep-threads.md).

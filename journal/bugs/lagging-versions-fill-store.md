@@ -12,4 +12,4 @@
 - **Test.** `MergeBufferTest`, `RecordSegmentsTest`, `WaitingRecordsTest`.
 - **Cost.** A checkpoint merges a `MergeBuffer`'s new runs instead of concatenating them, and a reorder buffer keeps a copy of its last checkpoint in memory. A restore reads more blobs. Without a lag, a record takes 140 to 210 ns in a `MergeBuffer` at 100 records per checkpoint, against 140 to 170 ns in 0.4.0, and 135 to 230 against 95 to 140 ns if each waits for one checkpoint. At 20,000 records it is no slower (CPU time of three warm runs on a shared machine).
 - **Result.** In one run each, the store received 1.9 MB/s with the lag of 30 s and 1.1 MB/s without, and held at most 28 MB.
-- **Limits.** A task that gets less than 2 KiB per checkpoint has further tiers, and its index entries can exceed its records. A checkpoint log receives a remainder again until the store has its blob. [A spilled reorder buffer](spilled-reorder-chunk-rewritten.md) still rewrites its first chunk.
+- **Limits.** A task that gets less than 2 KiB per checkpoint has further tiers, and its index entries can exceed its records. A checkpoint log receives a remainder again until the store has its blob. [A spilled reorder buffer](spilled-reorder-chunk-rewritten.md) needed a further fix.

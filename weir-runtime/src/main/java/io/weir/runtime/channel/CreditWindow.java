@@ -82,6 +82,16 @@ public final class CreditWindow {
     return drainLimit.getBytesPerSecond();
   }
 
+  /** Returns the input that all channels may hold by the time of its consumption, or 0. */
+  public long getDrainLimitBytes() {
+    return hasDrainLimit ? drainLimit.getTotalBytes() : 0;
+  }
+
+  /** Takes a predecessor's {@link #getDrainLimitBytes}, before the first grant. */
+  public void restoreDrainLimit(long byteCount) {
+    drainLimit.restoreTotalBytes(byteCount);
+  }
+
   /** Declares, before the first grant, that the task only stores its input, as a sink does. */
   public void removeDrainLimit() {
     hasDrainLimit = false;

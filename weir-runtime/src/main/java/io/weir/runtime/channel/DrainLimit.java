@@ -44,6 +44,16 @@ final class DrainLimit {
     return hasRate ? total.previousBytes : -1;
   }
 
+  /** Returns the limit of all channels together. */
+  long getTotalBytes() {
+    return total.getRecentBytes();
+  }
+
+  /** Takes a predecessor's {@link #getTotalBytes}, which applies until the first period ends. */
+  void restoreTotalBytes(long byteCount) {
+    total.previousBytes = byteCount;
+  }
+
   /** The consumption of one channel. */
   final class Counter {
     private long previousBytes;

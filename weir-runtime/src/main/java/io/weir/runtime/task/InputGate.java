@@ -59,6 +59,7 @@ final class InputGate {
 
   private final @Nullable StoredWatermarks watermarks;
   private final StoredInputRate restoredRate;
+  private final int codeHash;
   private int markerCount;
 
   InputGate(TaskSetup setup) {
@@ -85,6 +86,9 @@ final class InputGate {
     }
     restoredRate = StoredInputRate.restoreRate(setup.context().restored());
     window.openReserve(restoredRate.limitReserveBytes(setup.reserveBytes()));
+    codeHash = setup.context().deployment().job().computeCodeDigest().hashCode();
+    window.restoreDrainLimit(
+        StoredDrainLimit.restoreLimitBytes(setup.context().restored(), codeHash));
     watermarks = StoredWatermarks.restoreWatermarks(setup);
     recordingBudget = new RecordingBudget(setup.channelMemoryBytes());
     cursor = new RecordCursor(setup.context().record());
@@ -259,6 +263,7 @@ final class InputGate {
     long bytesPerSecond = channels.isEmpty() ? -1 : window.getBytesPerSecond();
     (bytesPerSecond < 0 ? restoredRate : new StoredInputRate(bytesPerSecond))
         .writeSnapshot(snapshot);
+    new StoredDrainLimit(window.getDrainLimitBytes(), codeHash).writeSnapshot(snapshot);
     if (watermarks != null) {
       watermarks.writeSnapshot(snapshot, outputWatermark);
     }

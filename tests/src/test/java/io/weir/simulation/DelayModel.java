@@ -42,6 +42,9 @@ final class DelayModel implements AutoCloseable {
   /** Observes each message when its sender flushes it. */
   BiConsumer<NodeAddress, byte[]> sendListener = (_, _) -> {};
 
+  /** Adds to each request of a {@link DelayedStore}. */
+  long extraStoreNanos;
+
   private final EventQueue queue;
   private final Map<String, Host> hostsByLabel = new HashMap<>();
   private final Semaphore schedulerPermit = new Semaphore(0);

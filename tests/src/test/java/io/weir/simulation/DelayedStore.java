@@ -58,6 +58,7 @@ record DelayedStore(ObjectStore store, DelayModel delays) implements ObjectStore
   public void close() {}
 
   private void delayRequest(long byteCount) {
-    delays.sleepNanos(delays.drawNanos(30, 200) + NANOS_PER_BYTE * byteCount);
+    delays.sleepNanos(
+        delays.extraStoreNanos + delays.drawNanos(30, 200) + NANOS_PER_BYTE * byteCount);
   }
 }

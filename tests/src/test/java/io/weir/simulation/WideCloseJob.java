@@ -68,6 +68,9 @@ final class WideCloseJob implements Job {
   /** The lead of the speculation, or 0 for none. */
   int speculationMillis = SPECULATION_MILLIS;
 
+  /** Each key that is a multiple of this takes a millisecond to fire. 0 applies to none. */
+  int keysPerFiringMilli;
+
   /** The reader of this partition fetches nothing. */
   int stalledPartition = -1;
 
@@ -129,13 +132,15 @@ final class WideCloseJob implements Job {
         .process(
             "score",
             Result.class,
-            WindowFunction.withSpeculation(
-                Duration.ofMillis(speculationMillis), WideCloseJob::emitResult),
+            WindowFunction.withSpeculation(Duration.ofMillis(speculationMillis), this::emitResult),
             HISTORY)
         .writeTo("windows", new DelayedSink());
   }
 
-  private static void emitResult(Window window, Long count, KeyedContext<Integer, Result> context) {
+  private void emitResult(Window window, Long count, KeyedContext<Integer, Result> context) {
+    if (keysPerFiringMilli > 0 && context.getKey() % keysPerFiringMilli == 0) {
+      queue.addBusyMillis(1);
+    }
     context.getState(HISTORY, 0).add(count);
     context.emit(
         new Result((int) (window.start() / WINDOW_MILLIS), context.getKey(), count.intValue()));

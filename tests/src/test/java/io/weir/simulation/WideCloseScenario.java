@@ -76,13 +76,13 @@ final class WideCloseScenario implements AutoCloseable {
       List<String> checkpoints) {}
 
   final EventQueue queue;
+  final DelayModel delays;
   final WideCloseJob job;
   final Map<String, SimulatedNode> nodes = new TreeMap<>();
   final CloseObserver observer;
 
   private final Shape shape;
   private final Path directory;
-  private final DelayModel delays;
   private final CommitHistory commits;
   private final CreditLedger credits;
   private final SimulatedStore store;

@@ -55,6 +55,7 @@ public final class EdgeRule {
   private final long flushIntervalNanos;
   private long recordCount;
   private long time = Times.UNKNOWN;
+  private long lastCloseTime = Times.UNKNOWN;
   private long nextCloseTime;
   private long markerRecordCount;
   private long markerTime = Times.UNKNOWN;
@@ -109,6 +110,7 @@ public final class EdgeRule {
     recordCount = newRecordCount;
     time = newTime;
     if (time >= nextCloseTime) {
+      lastCloseTime = nextCloseTime;
       nextCloseTime = demand.findCloseAfter(time);
     }
   }
@@ -143,6 +145,14 @@ public final class EdgeRule {
   /** Returns the distance from the producer's time to the next that closes a window. */
   public long getMillisUntilClose() {
     return nextCloseTime == Times.END ? Long.MAX_VALUE : nextCloseTime - time;
+  }
+
+  /** Returns the distance from the producer's time to the nearer of the last close and the next. */
+  public long getCloseDistanceMillis() {
+    long untilMillis = getMillisUntilClose();
+    return lastCloseTime > Times.subtractMillis(time, untilMillis)
+        ? time - lastCloseTime
+        : untilMillis;
   }
 
   public NextClose getNextClose() {

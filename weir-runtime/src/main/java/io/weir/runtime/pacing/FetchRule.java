@@ -17,6 +17,7 @@ public final class FetchRule {
   private static final int FETCHES_PER_INTERVAL = 3;
 
   private static final long MAX_DIRECT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final int FETCHES_PER_DISTANCE = 4;
   private static final long MIN_WINDOWED_MILLIS = 20;
   private static final long MAX_WINDOWED_MILLIS = 100;
 
@@ -32,11 +33,14 @@ public final class FetchRule {
 
   /**
    * Returns the interval of a source that feeds only aligned windows, whose output waits only for
-   * the fetch that closes one. The task's time trails the log, so it takes half of the distance.
+   * the fetch that closes one. The task's time trails the log, so it takes a share of the distance.
+   * That also applies after a close: a join releases the other input's closing records only once
+   * the versions have passed them.
    */
-  public static Duration computeWindowedInterval(long millisUntilClose) {
+  public static Duration computeWindowedInterval(long closeDistanceMillis) {
     return Duration.ofMillis(
-        Math.clamp(millisUntilClose / 2, MIN_WINDOWED_MILLIS, MAX_WINDOWED_MILLIS));
+        Math.clamp(
+            closeDistanceMillis / FETCHES_PER_DISTANCE, MIN_WINDOWED_MILLIS, MAX_WINDOWED_MILLIS));
   }
 
   /**

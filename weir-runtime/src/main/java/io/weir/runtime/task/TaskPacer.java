@@ -22,12 +22,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies the pacing rules to one task: it requests checkpoints, flushes edges between them, and
  * limits the firing of windows.
  */
 final class TaskPacer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskPacer.class);
   private static final int FLUSHES_PER_CHECKPOINT_INTERVAL = 4;
   private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -216,18 +219,18 @@ final class TaskPacer {
     requestRule.recordSlice(workNanos, getInputPosition(), nowNanos);
     long delayNanos = RequestRule.NEVER;
     long recordCount = 0;
-    long millisUntilClose = Long.MAX_VALUE;
+    long closeDistanceMillis = Long.MAX_VALUE;
     for (PacedEdge paced : edges) {
       delayNanos = Math.min(delayNanos, paceEdge(paced, nowNanos));
       recordCount += paced.rule().countRecordsSinceMarker();
-      millisUntilClose = Math.min(millisUntilClose, paced.rule().getMillisUntilClose());
+      closeDistanceMillis = Math.min(closeDistanceMillis, paced.rule().getCloseDistanceMillis());
     }
     if (chain.source != null) {
       requestRule.updateRecordCount(recordCount, nowNanos);
       if (hasDirectOutput) {
         requestRule.updateValueCount(chain.source.getValueCount(), nowNanos);
       } else {
-        chain.source.setFetchInterval(FetchRule.computeWindowedInterval(millisUntilClose));
+        chain.source.setFetchInterval(FetchRule.computeWindowedInterval(closeDistanceMillis));
       }
     }
     // The producers of a sink request the checkpoints for its output.
@@ -277,7 +280,16 @@ final class TaskPacer {
     boolean beforeClose = !hasRequested() && rule.needsCheckpointBeforeClose(nowNanos);
     if (beforeClose || rule.getFlushDelayNanos(nowNanos) == 0) {
       boolean canWait = !beforeClose && rule.canDeferFlush();
-      rule.recordFlush(paced.edge().flushWithoutMarker(beforeClose, canWait), nowNanos);
+      boolean complete = paced.edge().flushWithoutMarker(beforeClose, canWait);
+      if (chain.source != null && rule.hasUnflushedClose() && LOGGER.isDebugEnabled()) {
+        LOGGER.debug(
+            "vertex={} flushed a close at logTime={} complete={} flushMicros={}",
+            setup.context().vertex().id(),
+            paced.edge().getProducerTime(),
+            complete,
+            TimeUnit.NANOSECONDS.toMicros(scheduler.getNanoTime() - nowNanos));
+      }
+      rule.recordFlush(complete, nowNanos);
     }
     if (beforeClose) {
       requestCheckpoint(Urgency.ROUTINE);

@@ -19,8 +19,8 @@ final class ContentionTest {
   @ParameterizedTest
   @CsvSource({
     // The hypervisor withholds a sixth or a third of the cores.
-    "2, 1.3, 1",
-    "2, 2.7, 1",
+    "4, 1.3, 1",
+    "4, 2.7, 1",
     // Other processes use all cores.
     "8, 0, 0.5"
   })
@@ -29,14 +29,14 @@ final class ContentionTest {
     LoadScenario scenario = createScenario(0.6);
     ScriptedWorker first = getSmallWorker(scenario);
     ScriptedWorker best = scenario.listWorkers(scenario.getMainRegion()).get(1);
-    best.load.stealCores = 0.1;
+    best.load.stealCores = 0.02;
     first.load.busyCores = busyCores;
     first.load.stealCores = stealCores;
     first.load.cpuShare = cpuShare;
     scenario.cluster.advanceClock(20_000);
     assertThat(scenario.getAttempt()).isEqualTo(1);
 
-    scenario.cluster.advanceClock(70_000);
+    scenario.cluster.advanceClock(100_000);
     assertThat(getSmallWorker(scenario)).isSameAs(best);
     first.load.cpuShare = 1;
     scenario.cluster.advanceClock(120_000);

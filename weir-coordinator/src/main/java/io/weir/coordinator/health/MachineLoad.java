@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * counters, and only their own threads' waits differ. See journal/contention.md.
  */
 public final class MachineLoad {
-  /** Below this share of the processor time that they want, threads are contended. */
-  public static final double MIN_CPU_SHARE = 0.75;
+  /** Below this share of the processor time that it wants, a machine is contended. */
+  public static final double MIN_CPU_SHARE = 0.8;
 
   /** Longer than the burst of a window close. */
   private static final double TIME_CONSTANT_MILLIS = 15_000;

@@ -1,6 +1,5 @@
 package io.weir.coordinator.placement;
 
-import io.weir.coordinator.health.MachineLoad;
 import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.health.WorkerTable;
 import io.weir.protocol.control.ControlMessage;
@@ -28,6 +27,8 @@ final class RegionThrottle {
 
   /** While the lag will be gone within this time, the share stays. */
   private static final double MAX_CATCH_UP_SECONDS = 0.5;
+
+  private static final double MIN_CPU_SHARE = 0.75;
 
   /** A lag that no report has confirmed for this long limits nothing. */
   private static final long LAG_TIMEOUT_MILLIS = 1500;
@@ -190,7 +191,7 @@ final class RegionThrottle {
   private List<NodeAddress> listCpuCompetitors(Deployment declared, RegionLoad load) {
     var waitingWorkers = new HashSet<NodeAddress>();
     for (int index = 0; index < load.workers().size(); index++) {
-      if (load.workers().get(index).usage().cpuShare() < MachineLoad.MIN_CPU_SHARE) {
+      if (load.workers().get(index).usage().cpuShare() < MIN_CPU_SHARE) {
         waitingWorkers.add(declared.placement().workers().get(index));
       }
     }

@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The coordinator and operations on a running job](coordinator.md)
 - [The structure of the leader](leader-structure.md)
 - [Overload: hot partitions, a throttle for the main region, and one placement controller](overload.md)
+- [Contention for processors: pacing speculation, and leaving a machine with steal time](contention.md)
 - [Operations on a job that makes no progress](job-operations.md)
 - [Kubernetes, drains and autoscaling](kubernetes.md)
 - [Counters, a job's own metrics, and the history of output age](metrics.md)

@@ -75,7 +75,7 @@ Each figure is one run of 2.2 million records:
 So a million records per partition take at least 0.85 s, and no format changes that much. None was kept: LZ4 would double the checkpoints and exceed the cache's memory.
 A topic with more partitions would divide that time. That was not run, since the benchmark keeps its topics.
 
-At full speed, the tasks took all cores for 1.3 to 2.3 s, beside the alert region. They now spread their ranges over 70% of the lead. That change has not been timed by itself.
+At full speed, the tasks took all cores for 1.3 to 2.3 s, beside the alert region. They now spread their ranges over 70% of the lead. That change has not been timed by itself, and [did nothing for a task with one segment](contention.md#speculation).
 
 ### With and without speculation
 

@@ -26,6 +26,15 @@ final class FetchPacer {
   /** A silent broker or a partition without a leader delays only the snapshots of this period. */
   private static final long MAX_AWAITED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /**
+   * Fetches that last this many intervals are not postponed for deferred records. That would save
+   * few of them, and each snapshot would wait for their round trip. See journal/alert-path.md.
+   */
+  private static final int SLOW_FETCH_INTERVAL_COUNT = 2;
+
+  /** The weight of the newest fetch in {@link #meanDurationNanos} is the inverse of this. */
+  private static final int SMOOTHING_FETCH_COUNT = 16;
+
   private final List<PartitionCursor> cursors;
 
   /** True if the thread's wait may be for {@link #DEFERRED_PACING_NANOS}. */
@@ -35,6 +44,9 @@ final class FetchPacer {
   private final Map<FetchTarget, Long> lastFetchNanos = new HashMap<>();
 
   private volatile long pacingNanos = MIN_PACING_NANOS;
+
+  /** The time from a fetch's start to its response. Used only by the fetching thread. */
+  private long meanDurationNanos;
 
   /** Creates a pacer that sees later additions to {@code cursors}. */
   FetchPacer(List<PartitionCursor> cursors) {
@@ -97,8 +109,18 @@ final class FetchPacer {
     lastFetchNanos.put(target, nowNanos);
   }
 
+  /** Limits the duration, so that a few stalled fetches change nothing. */
+  void recordResponse(FetchTarget target, long nowNanos) {
+    long durationNanos = Math.min(2 * getSlowFetchNanos(), nowNanos - lastFetchNanos.getOrDefault(target, nowNanos));
+    meanDurationNanos += (durationNanos - meanDurationNanos) / SMOOTHING_FETCH_COUNT;
+  }
+
+  private long getSlowFetchNanos() {
+    return SLOW_FETCH_INTERVAL_COUNT * pacingNanos;
+  }
+
   private long selectPacingNanos(List<PartitionCursor> due) {
-    if (areAllDeferred(due)) {
+    if (meanDurationNanos < getSlowFetchNanos() && areAllDeferred(due)) {
       awaitsRelease.set(true);
       // A release between the first check and the flag ends no wait.
       if (areAllDeferred(due)) {

@@ -424,6 +424,7 @@ public final class TopicFetcher {
             .setMaxBytes(maxBytes),
         outcome -> {
           fetchingTargets.remove(target);
+          pacer.recordResponse(target, System.nanoTime());
           selected.forEach(cursor -> cursor.fetching = false);
           try {
             acceptResponse(client, layout, target.broker(), selected, outcome.getResponse());

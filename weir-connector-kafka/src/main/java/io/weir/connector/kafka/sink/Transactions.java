@@ -88,6 +88,12 @@ final class Transactions {
 
   private int pendingWriteCount;
 
+  /**
+   * The number of transactions that begin ahead of the open one. It is 2 while each starts during
+   * its predecessor's commit, since a registration then takes about as long as a transaction lasts.
+   */
+  private int predictedTransactionCount = 1;
+
   /** The number of requests of the latest {@link #startWrite}. */
   private int latestWriteCount;
 
@@ -188,6 +194,7 @@ final class Transactions {
       throws IOException {
     batches.keySet().forEach(this::getLeader);
     TransactionalProducer producer = producers.getFirst();
+    predictedTransactionCount = committingPartitions.isEmpty() ? 1 : 2;
     pollUntil(() -> producer.tryRegisterPartitions(batches.keySet()));
     trace.recordWrite();
     continuedPartitions.removeAll(batches.keySet());
@@ -317,10 +324,12 @@ final class Transactions {
   void pollUntil(Condition condition) throws IOException {
     while (!condition.isSatisfied()) {
       linger.checkMarkers();
-      if (predictedPartitions.size() > MAX_PREDICTED_PARTITIONS) {
-        producers.get(1).tryConfirmMarkers();
-      } else if (!predictedPartitions.isEmpty()) {
-        producers.get(1).tryRegisterPartitions(predictedPartitions);
+      for (TransactionalProducer next : producers.subList(1, 1 + predictedTransactionCount)) {
+        if (predictedPartitions.size() > MAX_PREDICTED_PARTITIONS) {
+          next.tryConfirmMarkers();
+        } else if (!predictedPartitions.isEmpty()) {
+          next.tryRegisterPartitions(predictedPartitions);
+        }
       }
       client.pollResponses(POLL_MILLIS);
     }

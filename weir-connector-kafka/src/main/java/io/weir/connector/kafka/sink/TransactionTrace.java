@@ -57,6 +57,10 @@ final class TransactionTrace {
   }
 
   void recordAbort() {
+    if (writeMillis != 0) {
+      LOGGER.debug(
+          "progress={} aborts the write of writeMillis={}", progressPartition, writeMillis);
+    }
     writeMillis = 0;
   }
 }

@@ -111,7 +111,8 @@ final class FetchPacer {
 
   /** Limits the duration, so that a few stalled fetches change nothing. */
   void recordResponse(FetchTarget target, long nowNanos) {
-    long durationNanos = Math.min(2 * getSlowFetchNanos(), nowNanos - lastFetchNanos.getOrDefault(target, nowNanos));
+    long durationNanos =
+        Math.min(2 * getSlowFetchNanos(), nowNanos - lastFetchNanos.getOrDefault(target, nowNanos));
     meanDurationNanos += (durationNanos - meanDurationNanos) / SMOOTHING_FETCH_COUNT;
   }
 

@@ -11,7 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** A node's one network thread. */
@@ -24,7 +23,6 @@ final class EventLoop {
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean sleeping = new AtomicBoolean();
   private boolean stopped;
-  private long pauseNanos;
 
   EventLoop() throws IOException {}
 
@@ -54,11 +52,6 @@ final class EventLoop {
     selector.close();
   }
 
-  /** Sets the pause before each selection, in which events accumulate. Call it on the loop. */
-  void setPauseNanos(long pauseNanos) {
-    this.pauseNanos = pauseNanos;
-  }
-
   private void runLoop(Runnable tick) {
     long lastTickNanos = System.nanoTime();
     Consumer<SelectionKey> dispatch =
@@ -68,9 +61,6 @@ final class EventLoop {
         };
     try {
       while (!stopped) {
-        if (pauseNanos > 0) {
-          LockSupport.parkNanos(pauseNanos);
-        }
         sleeping.set(true);
         var _ =
             actions.isEmpty()

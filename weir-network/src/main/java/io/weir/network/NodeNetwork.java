@@ -47,13 +47,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeNetwork implements Network, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeNetwork.class);
 
-  /**
-   * A coordinator with this many peers handles their heartbeats in batches, since waking for each
-   * costs more than handling it. See journal/scale.md.
-   */
-  private static final int BATCHING_CONNECTION_COUNT = 512;
-
-  private static final long BATCHING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final String LOCAL = "local";
 
   private record LinkKey(String peerId, long incarnation, String transport) {}
@@ -308,8 +301,6 @@ public final class NodeNetwork implements Network, Closeable {
   }
 
   private void handleTick() {
-    loop.setPauseNanos(
-        !worker && inboundConnections.size() >= BATCHING_CONNECTION_COUNT ? BATCHING_NANOS : 0);
     acceptKeys.stream()
         .filter(SelectionKey::isValid)
         .forEach(key -> key.interestOps(SelectionKey.OP_ACCEPT));

@@ -1,6 +1,7 @@
 package io.weir.connector.kafka.sink;
 
 import io.weir.connector.kafka.client.BrokerClient;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.utils.Time;
 
 /**
@@ -17,7 +18,8 @@ final class TransactionPacing {
   /** Consumers read no record of a transaction before its commit. */
   private static final int MAX_COMMITTABLE_MILLIS = 120;
 
-  private final BrokerClient client;
+  private final LongSupplier clockMillis;
+  private final LongSupplier throttleCount;
   private final long maxMillis;
   private final long targetMillis;
   private int writeBytes = MIN_WRITE_BYTES;
@@ -26,7 +28,12 @@ final class TransactionPacing {
   private long startThrottleCount;
 
   TransactionPacing(BrokerClient client, int timeoutMillis) {
-    this.client = client;
+    this(Time.SYSTEM::hiResClockMs, client::getThrottleCount, timeoutMillis);
+  }
+
+  TransactionPacing(LongSupplier clockMillis, LongSupplier throttleCount, int timeoutMillis) {
+    this.clockMillis = clockMillis;
+    this.throttleCount = throttleCount;
     maxMillis = timeoutMillis / 8;
     targetMillis = Math.min(MAX_TARGET_MILLIS, maxMillis);
   }
@@ -37,12 +44,12 @@ final class TransactionPacing {
   }
 
   void startTransaction() {
-    startMillis = Time.SYSTEM.hiResClockMs();
-    startThrottleCount = client.getThrottleCount();
+    startMillis = clockMillis.getAsLong();
+    startThrottleCount = throttleCount.getAsLong();
   }
 
   void startWrite() {
-    writeStartMillis = Time.SYSTEM.hiResClockMs();
+    writeStartMillis = clockMillis.getAsLong();
   }
 
   /** Returns true if writes may overlap, and oblige the transaction to take one more chunk. */
@@ -73,14 +80,14 @@ final class TransactionPacing {
   }
 
   boolean wasThrottled() {
-    return client.getThrottleCount() > startThrottleCount;
+    return throttleCount.getAsLong() > startThrottleCount;
   }
 
   long getElapsedMillis() {
-    return Time.SYSTEM.hiResClockMs() - startMillis;
+    return clockMillis.getAsLong() - startMillis;
   }
 
   private long getWriteMillis() {
-    return Time.SYSTEM.hiResClockMs() - writeStartMillis;
+    return clockMillis.getAsLong() - writeStartMillis;
   }
 }

@@ -25,6 +25,17 @@ public interface Blob {
   /** Moves the bytes from memory to local disk or, if that fails, with the next checkpoint. */
   void spillBytes();
 
+  /**
+   * Makes a later {@link #spillBytes} keep the bytes on local disk until the last release, although
+   * a checkpoint has stored them.
+   */
+  default void keepSpillFile() {}
+
+  /** Returns false if {@link #readBytes} would wait for the store. */
+  default boolean isLocal() {
+    return true;
+  }
+
   /** Adds a reference to the one that the creator holds. */
   void retainBlob();
 

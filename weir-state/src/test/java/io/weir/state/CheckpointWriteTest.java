@@ -51,6 +51,23 @@ final class CheckpointWriteTest {
           });
 
   @Test
+  void readsAStoredBlobFromItsKeptSpillFile() throws IOException {
+    JobStorage storage = openStorage();
+    Blob kept = createBlob(storage, "kept");
+    Blob evicted = createBlob(storage, "evicted");
+    kept.keepSpillFile();
+    kept.spillBytes();
+    evicted.spillBytes();
+    CheckpointPart part = storage.createPart(1, 0, createSnapshots(0, kept, evicted));
+    part.markStored(storage.writeParts(1, 0, List.of(part.toBytes())).getFirst());
+    failing = true;
+
+    assertThat(evicted.isLocal()).isFalse();
+    assertThat(kept.isLocal()).isTrue();
+    assertThat(kept.readBytes()).asString().isEqualTo("kept");
+  }
+
+  @Test
   void mergesPartsAndRefersToThemFromALaterCheckpoint() throws IOException {
     JobStorage first = openStorage();
     JobStorage second = openStorage();

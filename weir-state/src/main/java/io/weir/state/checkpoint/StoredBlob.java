@@ -24,6 +24,7 @@ final class StoredBlob implements Blob {
   private byte @Nullable [] bytes;
   private SpillFiles.@Nullable Range spillRange;
   private @Nullable BlobLocation location;
+  private boolean spillFileKept;
   private long minCheckpointId;
   private int referenceCount = 1;
   private volatile @Nullable Integer checksum;
@@ -102,6 +103,16 @@ final class StoredBlob implements Blob {
   }
 
   @Override
+  public synchronized void keepSpillFile() {
+    spillFileKept = true;
+  }
+
+  @Override
+  public synchronized boolean isLocal() {
+    return bytes != null || spillRange != null;
+  }
+
+  @Override
   public synchronized void retainBlob() {
     checkReferenced();
     referenceCount++;
@@ -153,7 +164,7 @@ final class StoredBlob implements Blob {
 
   /** The tasks of a region with a checkpoint log read their buffers without the store. */
   private boolean keepsSpillFile() {
-    return retention == Retention.UNTIL_SPILLED && storage.usesCheckpointLog();
+    return retention == Retention.UNTIL_SPILLED && (spillFileKept || storage.usesCheckpointLog());
   }
 
   private synchronized byte @Nullable [] readLocalBytes() {

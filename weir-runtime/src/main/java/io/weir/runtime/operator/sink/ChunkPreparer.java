@@ -107,6 +107,10 @@ final class ChunkPreparer {
     if (!contiguous || timeoutNanos <= 0) {
       return;
     }
+    // A read from a silent store would keep the preparation from expiring.
+    if (previous != null && !taken.stream().allMatch(request -> request.range().isLocal())) {
+      return;
+    }
     var chunks = new ArrayList<byte[]>();
     long byteCount = previous == null ? 0 : previous.byteCount();
     for (Request request : taken) {

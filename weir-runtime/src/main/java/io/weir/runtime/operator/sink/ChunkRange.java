@@ -21,6 +21,26 @@ record ChunkRange(long lastSequence, List<ChunkPack> packs) {
     return chunks;
   }
 
+  /** Returns the part up to {@code maxSequence}, which shares this range's references. */
+  ChunkRange limitTo(long maxSequence) {
+    return new ChunkRange(Math.min(lastSequence, maxSequence), packs);
+  }
+
+  /** Returns the last chunk of the first pack that has any after {@code sequence}. */
+  long findPackEndAfter(long sequence) {
+    for (ChunkPack pack : packs) {
+      if (pack.lastSequence() > sequence) {
+        return pack.lastSequence();
+      }
+    }
+    return sequence;
+  }
+
+  /** Returns false if reading the chunks would wait for the store. */
+  boolean isLocal() {
+    return packs.stream().allMatch(pack -> pack.blob().isLocal());
+  }
+
   long countBytes() {
     long byteCount = 0;
     for (ChunkPack pack : packs) {

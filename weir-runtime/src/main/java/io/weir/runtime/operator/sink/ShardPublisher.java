@@ -445,9 +445,23 @@ final class ShardPublisher {
       return PublicationResult.SHARDS_UNCLAIMED;
     }
     ownership = ownership.withClaim(true);
-    long lastSequence = Math.min(range.lastSequence(), claimedSequence);
-    List<byte[]> chunks =
-        new ChunkRange(lastSequence, range.packs()).readChunksAfter(publishedSequence);
+    ChunkRange claimed = range.limitTo(claimedSequence);
+    // Any prepared chunk commits all of them, so their transaction need not wait for the store.
+    if (current instanceof IncrementalWriter
+        && preparer.getPreparation() != null
+        && !claimed.isLocal()
+        && !publishRange(current, claimed.limitTo(claimed.findPackEndAfter(publishedSequence)))) {
+      return PublicationResult.CLAIM_REQUIRED;
+    }
+    return publishRange(current, claimed) && publishedSequence >= range.lastSequence()
+        ? PublicationResult.PUBLISHED
+        : PublicationResult.CLAIM_REQUIRED;
+  }
+
+  /** Returns false if the rest of {@code range} requires a new claim. */
+  private boolean publishRange(SinkWriter current, ChunkRange range) throws IOException {
+    long lastSequence = range.lastSequence();
+    List<byte[]> chunks = range.readChunksAfter(publishedSequence);
     attemptedSequence = Math.max(attemptedSequence, lastSequence);
     while (!chunks.isEmpty()) {
       boolean diverting = refusals.mustDivertRecords(publishedSequence);
@@ -457,7 +471,7 @@ final class ShardPublisher {
               ? refusals.publishAcceptedRecords(current, chunks.getFirst(), sequence)
               : refusals.publishAllRecords(current, chunks, publishedSequence, sequence);
       if (!published) {
-        return PublicationResult.CLAIM_REQUIRED;
+        return false;
       }
       failureCount = diverting ? 0 : failureCount;
       chunks = diverting ? chunks.subList(1, chunks.size()) : List.of();
@@ -465,9 +479,7 @@ final class ShardPublisher {
           current instanceof IncrementalWriter ? current.getPublishedSequence() : sequence;
       preparer.clearPreparation();
     }
-    return publishedSequence < range.lastSequence()
-        ? PublicationResult.CLAIM_REQUIRED
-        : PublicationResult.PUBLISHED;
+    return true;
   }
 
   private void failTask(Throwable failure) {

@@ -23,6 +23,12 @@ final class StagedChunks {
 
   private static final long MAX_PACK_BYTES = 1024 * 1024;
 
+  /**
+   * Up to this much output is read from local disk after it has spilled. It exceeds what a shard
+   * writes before a commit.
+   */
+  private static final long MAX_LOCAL_BYTES = 64 * 1024 * 1024;
+
   /** {@code snapshotIndex} is that of the first snapshot with the pack's first chunk. */
   private record Entry(ChunkPack pack, long snapshotIndex) {
     int getLength() {
@@ -214,6 +220,9 @@ final class StagedChunks {
 
   /** Ends the merging of the tail, after which its blobs may spill. */
   private void sealTail() {
+    if (byteCount <= MAX_LOCAL_BYTES) {
+      streamLast(tailCount).forEach(entry -> entry.pack().blob().keepSpillFile());
+    }
     streamLast(tailCount).forEach(entry -> resident.addBlob(entry.pack().blob()));
     sealedSequence = lastSequence;
     tailCount = 0;

@@ -100,6 +100,54 @@ final class PreparedOutputTest {
     }
   }
 
+  /** Behaves as if a checkpoint had already stored it. */
+  private final class SpillingBlob implements Blob {
+    private final byte[] bytes;
+    private boolean spillFileKept;
+    private boolean local = true;
+
+    SpillingBlob(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public int getLength() {
+      return bytes.length;
+    }
+
+    @Override
+    public byte[] readBytes() {
+      storeReadCount += local ? 0 : 1;
+      if (!local) {
+        assertThat(writer.writtenSequence)
+            .as("no open transaction")
+            .isEqualTo(writer.publishedSequence);
+      }
+      return bytes;
+    }
+
+    @Override
+    public void spillBytes() {
+      local = spillFileKept && !diskFull;
+    }
+
+    @Override
+    public void keepSpillFile() {
+      spillFileKept = true;
+    }
+
+    @Override
+    public boolean isLocal() {
+      return local;
+    }
+
+    @Override
+    public void retainBlob() {}
+
+    @Override
+    public void releaseBlob() {}
+  }
+
   private final PriorityQueue<Action> actions =
       new PriorityQueue<>(
           Comparator.comparingLong(Action::dueNanos).thenComparingLong(Action::index));
@@ -108,6 +156,8 @@ final class PreparedOutputTest {
   private long nowNanos;
   private long actionCount;
   private int claimCount;
+  private int storeReadCount;
+  private boolean diskFull;
   private final SinkOperator operator = createOperator();
 
   @Test
@@ -121,8 +171,24 @@ final class PreparedOutputTest {
     advanceTime(0);
 
     assertThat(writer.publishedSequence).isEqualTo(1000);
+    assertThat(storeReadCount).isZero();
     assertThat(writer.lateChunkCount).isZero();
     assertThat(operator.getBufferedBytes()).isZero();
+  }
+
+  @Test
+  void readsFromTheStoreOnlyBetweenTransactions() {
+    diskFull = true;
+    addChunks(2 * PACK_CHUNK_COUNT);
+    advanceTime(0);
+    addChunks(1000);
+    takeSnapshot(1);
+    advanceTime(100);
+    operator.handleCommit(1);
+    advanceTime(0);
+
+    assertThat(storeReadCount).isPositive();
+    assertThat(writer.publishedSequence).isEqualTo(2 * PACK_CHUNK_COUNT + 1000);
   }
 
   @Test
@@ -257,19 +323,8 @@ final class PreparedOutputTest {
     return created;
   }
 
-  private static JobStorage createStorage() {
-    InvocationHandler isSame = (proxy, _, arguments) -> proxy == arguments[0];
-    InvocationHandler createBlob =
-        (_, _, arguments) ->
-            createStub(
-                Blob.class,
-                Map.of(
-                    "readBytes",
-                    arguments[0],
-                    "getLength",
-                    ((byte[]) arguments[0]).length,
-                    "equals",
-                    isSame));
+  private JobStorage createStorage() {
+    InvocationHandler createBlob = (_, _, arguments) -> new SpillingBlob((byte[]) arguments[0]);
     return createStub(JobStorage.class, Map.of("createBlob", createBlob));
   }
 }

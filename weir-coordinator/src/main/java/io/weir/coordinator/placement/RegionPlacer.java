@@ -234,7 +234,7 @@ public final class RegionPlacer {
           selectIdlestWorkers(plan, omitReserved(plan, pool, members, siblings), members);
       placement = Placer.placeTasks(plan, targets.addRestricted(survivors), previous.placement());
     }
-    return WriteGroups.assignObjects(placement, spec);
+    return WriteGroups.assignObjects(placement, spec, plan);
   }
 
   /**

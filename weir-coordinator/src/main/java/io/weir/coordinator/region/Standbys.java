@@ -184,6 +184,6 @@ final class Standbys {
                             : member)
                 .toList(),
             current.workerIndexes());
-    return WriteGroups.assignObjects(placement, deployment.job());
+    return WriteGroups.assignObjects(placement, deployment.job(), deployment.plan());
   }
 }

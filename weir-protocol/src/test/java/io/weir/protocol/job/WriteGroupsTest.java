@@ -34,6 +34,7 @@ final class WriteGroupsTest {
             .toList();
     return WriteGroups.assignObjects(
         new Placement(workers, List.of(List.of(0, workerCount - 1))),
-        new JobSpec("id", 1, "job", "", parameters, List.of(), 0));
+        new JobSpec("id", 1, "job", "", parameters, List.of(), 0),
+        new JobPlan(List.of(), List.of(), 25));
   }
 }

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Counts the round trips that the channels' credit adds to a recovery just before a close. */
+/** Counts the round trips that the channels' credit adds to a start and to a recovery. */
 @Tag("simulation")
 final class RecoveryCreditTest {
   /** Has no relays, so each grant is received once. */
@@ -23,7 +23,7 @@ final class RecoveryCreditTest {
   @SeededTest(seedCount = 3)
   void resumesWithTheWindowsOfTheFailedAttempt(long seed) {
     try (var scenario = new WideCloseScenario(seed, directory, SHAPE)) {
-      scenario.nodes.values().forEach(node -> node.messageListener = this::countGrant);
+      scenario.nodes.values().forEach(node -> node.messageListener = frame -> countGrant(frame, 2));
       scenario.submitJob();
       scenario.waitUntil(() -> scenario.queue.getMillis() >= WideCloseJob.getDueMillis(0) - 500);
       scenario.nodes.get(scenario.getDeployment().placement().workers().getLast().id()).killNode();
@@ -35,10 +35,24 @@ final class RecoveryCreditTest {
     }
   }
 
-  private void countGrant(byte[] message) {
+  @SeededTest(seedCount = 2)
+  void startsWideWindowsWithFewGrants(long seed) {
+    int channelCount = 70 * (4 + 4);
+    try (var scenario =
+        new WideCloseScenario(seed, directory, new Shape(2, 5, 4, 4, 70_000, 1, 0))) {
+      scenario.nodes.values().forEach(node -> node.messageListener = frame -> countGrant(frame, 1));
+      scenario.submitJob();
+      scenario.waitUntil(() -> scenario.queue.getMillis() >= 4000);
+
+      // Relays receive most grants too.
+      assertThat(grantCount).isBetween(channelCount, 3 * channelCount);
+    }
+  }
+
+  private void countGrant(byte[] message, int attempt) {
     if (message[0] == Network.JOB_PROTOCOL
         && Frames.getType(message) == Frames.GRANT
-        && Frames.getAttempt(message) == 2) {
+        && Frames.getAttempt(message) == attempt) {
       grantCount++;
     }
   }

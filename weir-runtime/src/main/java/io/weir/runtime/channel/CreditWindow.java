@@ -92,6 +92,12 @@ public final class CreditWindow {
     drainLimit.restoreTotalBytes(byteCount);
   }
 
+  /** Lets each channel start with the window of a slow consumer, before the first grant. */
+  public void skipSlowStart() {
+    drainLimit.restoreTotalBytes(
+        Math.max(drainLimit.getTotalBytes(), (long) SLOW_CONSUMER_BYTES * channelCount));
+  }
+
   /** Declares, before the first grant, that the task only stores its input, as a sink does. */
   public void removeDrainLimit() {
     hasDrainLimit = false;

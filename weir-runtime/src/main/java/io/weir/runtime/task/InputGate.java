@@ -9,6 +9,7 @@ import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.InputChannel;
 import io.weir.runtime.channel.RecordingBudget;
 import io.weir.runtime.operator.Operator;
+import io.weir.runtime.pacing.EdgeDemand;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StreamProperties;
 import io.weir.runtime.record.ClockMark;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A task's input channels: it serves them in turn, and merges their progress. */
 final class InputGate {
+  /**
+   * Aligned windows only store their input until a close. With more tasks, each producer would wait
+   * for several grants on each of its many channels. See journal/drain-limit.md.
+   */
+  private static final int MAX_SLOW_START_PARALLELISM = 64;
+
   /** The result of {@link #processRecords}. */
   enum Outcome {
     NO_CHANNEL_READY,
@@ -77,8 +84,8 @@ final class InputGate {
             () -> Math.min(setup.channelMemoryBytes().getAsLong(), maxCreditBytes),
             Arrays.stream(edgeIndexes).map(countChannels).sum(),
             setup.context().deployment().placement().spansHosts());
-    if (setup.graph().getVertices().get(setup.vertexIndex()).head().operation()
-        instanceof Operation.MapAsync) {
+    Operation operation = setup.graph().getVertices().get(setup.vertexIndex()).head().operation();
+    if (operation instanceof Operation.MapAsync) {
       window.adaptToCalls();
     }
     if (setup.context().vertex().kind() == JobPlan.VertexKind.SINK) {
@@ -89,6 +96,10 @@ final class InputGate {
     codeHash = setup.context().deployment().job().computeCodeDigest().hashCode();
     window.restoreDrainLimit(
         StoredDrainLimit.restoreLimitBytes(setup.context().restored(), codeHash));
+    if (setup.context().vertex().parallelism() > MAX_SLOW_START_PARALLELISM
+        && EdgeDemand.findAlignedWindows(operation) != null) {
+      window.skipSlowStart();
+    }
     watermarks = StoredWatermarks.restoreWatermarks(setup);
     recordingBudget = new RecordingBudget(setup.channelMemoryBytes());
     cursor = new RecordCursor(setup.context().record());

@@ -42,13 +42,6 @@ final class Transactions {
   /** Each registered partition gets a marker, even if the transaction writes nothing to it. */
   private static final int MAX_PREDICTED_PARTITIONS = 17;
 
-  /**
-   * A follower fetches all its partitions in one request, so a burst in one delays the writes to
-   * all others. This is Kafka's default {@code replica.fetch.max.bytes}. See
-   * journal/window-close.md.
-   */
-  private static final long MAX_UNREPLICATED_BYTES = 1024 * 1024;
-
   private static final long POLL_MILLIS = 50;
 
   /** A step of a wait, which may start requests. */
@@ -67,7 +60,7 @@ final class Transactions {
   private final TransactionLinger linger;
   private final TransactionTrace trace;
   private final int timeoutMillis;
-  private final long maxUnreplicatedBytes;
+  private final ReplicationWindow window;
   private final Map<TopicPartition, Node> leaders;
 
   /** The first has the current transaction, the second the next, and the last the previous. */
@@ -82,9 +75,6 @@ final class Transactions {
   private Set<TopicPartition> committingPartitions = Set.of();
 
   private final Set<TopicPartition> continuedPartitions = new HashSet<>();
-
-  /** By partition, the bytes since the last batch that waits for the replicas. */
-  private final Map<TopicPartition, Long> unreplicatedByteCounts = new HashMap<>();
 
   private int pendingWriteCount;
 
@@ -116,7 +106,7 @@ final class Transactions {
     this.linger = linger;
     this.trace = new TransactionTrace(progressLog.getPartition());
     this.timeoutMillis = timeoutMillis;
-    this.maxUnreplicatedBytes = MAX_UNREPLICATED_BYTES / shardsPerPartition;
+    window = new ReplicationWindow(shardsPerPartition);
     this.leaders = leaders;
     List<String> transactionalIds =
         IntStream.range(0, PRODUCER_COUNT)
@@ -185,8 +175,8 @@ final class Transactions {
    *
    * <p>A request holds one batch for each partition, and blocks its connection until it is
    * replicated. So only a partition's first and last batch wait for the replicas, and one for each
-   * {@link #MAX_UNREPLICATED_BYTES}. The first puts the producer's sequence on all of them. Any
-   * leader then refuses the last if one between was lost.
+   * {@link ReplicationWindow}. The first puts the producer's sequence on all of them. Any leader
+   * then refuses the last if one between was lost.
    *
    * @param continued partitions of the next write, which must precede the commit
    */
@@ -203,21 +193,18 @@ final class Transactions {
     batches.forEach(
         (partition, list) -> {
           var queue = requests.computeIfAbsent(getLeader(partition), _ -> new ArrayList<>());
-          long unreplicatedBytes = unreplicatedByteCounts.getOrDefault(partition, 0L);
           for (int index = 0; index < list.size(); index++) {
-            unreplicatedBytes += list.get(index).remaining();
             if (index == queue.size()) {
               queue.add(new WriteRequest());
             }
             WriteRequest request = queue.get(index);
             request.batches.put(partition, producer.assignBatch(partition, list.get(index)));
-            request.replicated |=
+            boolean forced =
                 writtenPartitions.add(partition)
-                    || unreplicatedBytes >= maxUnreplicatedBytes
+                    || request.replicated
                     || (index == list.size() - 1 && !continued.contains(partition));
-            unreplicatedBytes = request.replicated ? 0 : unreplicatedBytes;
+            request.replicated = window.addBatch(partition, list.get(index).remaining(), forced);
           }
-          unreplicatedByteCounts.put(partition, unreplicatedBytes);
         });
     latestWriteCount = requests.values().stream().mapToInt(List::size).sum();
     requests.forEach((leader, queue) -> queue.forEach(each -> startProduce(leader, each)));

@@ -88,7 +88,7 @@ The runs were on different machines. At 10 million readings/s, the collector's r
 
 | change | evidence |
 | --- | --- |
-| The budget starts at 300 ms and grows by half. | With 200 ms, the first output committed after 0.31 and 0.44 s, but the first second carried too little. 300 ms was not timed by itself. It does not limit the full shape, whose 25 uploads raise the lowest budget. |
+| The budget starts at 300 ms and grows by half. | With 200 ms, the first output committed after 0.31 and 0.44 s, but the first second carried too little. 300 ms was not timed by itself. It did limit the full shape: one close lowers it to 281 to 562 MB for 290 MB of output, and it is split evenly. [Speculated results are now exempt](bugs/byte-budget-holds-speculated-results.md). |
 | Checkpoints start 6, 1.5 and 0.3 s before a close. | A single one at 1.5 s had 200 to 260 MB, and on a slow store ended up to 3 s after the close. |
 | A sink waits for its last marker. | In the runs on 16 workers, up to 22 of 58 MB were output in channel state, which is stored again and published a checkpoint later. At the full shape it was then 2 to 20 of 230 to 390 MB. |
 

@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Storing a close's output during the lead](early-output.md)
 - [The CPU time of a window close](close-cost.md)
 - [Speculative firing](speculative-firing.md)
+- [One checkpoint for a close](close-checkpoint.md)
 - [The alert worker's cores](alert-worker.md)
 - [A cold worker](cold-start.md)
 - [Compact batches](compact-batches.md)

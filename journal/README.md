@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Baseline](baseline.md)
 - [Measurements of the first releases](early-measurements.md)
 - [Alert delay](alert-delay.md)
+- [The path of one alert](alert-path.md)
 - [Readings per CPU-second](efficiency.md)
 - [Where the replay's time goes](replay-profile.md)
 - [Partition runs, so that a replay's keys repeat](partition-runs.md)

@@ -70,6 +70,7 @@ final class ShardPublisher {
   private final Runnable confirmationListener;
   private final Mailbox mailbox;
   private volatile boolean closed;
+  private volatile boolean preparationsCancelled;
   private volatile @Nullable SinkWriter writer;
   private ShardOwnership ownership;
   private volatile long publishedSequence;
@@ -181,10 +182,21 @@ final class ShardPublisher {
     scheduleIfIdle(lastSequence, () -> recordConfirmation(checkpointId, lastSequence, () -> {}));
   }
 
-  /** Writes the {@link ShutdownMarker}. No publication may be unconfirmed, or follow. */
+  /** Skips the preparations that have not started, since this attempt will not publish them. */
+  void cancelPreparations() {
+    preparationsCancelled = true;
+  }
+
+  /**
+   * Discards the prepared chunks, and writes the {@link ShutdownMarker}. No publication may be
+   * unconfirmed, or follow.
+   */
   void recordShutdown(CompletableFuture<Void> result) {
     mailbox.execute(
         () -> {
+          if (preparer.getPreparation() != null) {
+            discardPreparation();
+          }
           try {
             new ShutdownMarker(context).writeMarker();
           } catch (IOException | UncheckedIOException exception) {
@@ -244,6 +256,7 @@ final class ShardPublisher {
     try {
       // After the commit, the publication writes the rest.
       if (!closed
+          && !preparationsCancelled
           && writer instanceof SinkWriter current
           && requests.getFirst().committedSequence() == publishedSequence
           && committedSequence <= publishedSequence
@@ -270,6 +283,10 @@ final class ShardPublisher {
         shard,
         expired.byteCount(),
         TimeUnit.NANOSECONDS.toMillis(context.scheduler().getNanoTime() - expired.startNanos()));
+    discardPreparation();
+  }
+
+  private void discardPreparation() {
     preparer.clearPreparation();
     try {
       if (writer instanceof IncrementalWriter incremental) {

@@ -268,6 +268,7 @@ public final class SinkOperator implements Operator {
       return;
     }
     shuttingDown = true;
+    publisher.cancelPreparations();
     pendingShutdown = result;
     continueShutdown();
   }

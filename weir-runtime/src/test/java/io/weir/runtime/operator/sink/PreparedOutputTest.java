@@ -9,6 +9,8 @@ import io.weir.api.connector.Sink;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
+import io.weir.runtime.channel.TaskSignals;
+import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.RecordCursor;
 import io.weir.runtime.record.Records;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +161,8 @@ final class PreparedOutputTest {
   private int claimCount;
   private int storeReadCount;
   private boolean diskFull;
+  private final OperatorContext context = createContext();
+  private final TaskSignals signals = context.signals();
   private final SinkOperator operator = createOperator();
 
   @Test
@@ -217,6 +222,29 @@ final class PreparedOutputTest {
 
     assertThat(writer.publishedSequence).isEqualTo(100);
     assertThat(claimCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesNothingPreparedAtAShutdown(boolean hasSnapshot) {
+    addChunks(10);
+    takeSnapshot(1);
+    operator.handleCommit(1);
+    addChunks(100);
+    if (hasSnapshot) {
+      takeSnapshot(2);
+    }
+    advanceTime(100);
+    assertThat(writer.writtenSequence).isGreaterThan(10);
+
+    var result = new CompletableFuture<Void>();
+    CompletableFuture<Long> sequenceAtExit = result.thenApply(_ -> writer.writtenSequence);
+    signals.signalShutdown(result);
+    addChunks(100);
+    advanceTime(100);
+
+    assertThat(sequenceAtExit).isCompletedWithValue(10L);
+    assertThat(writer.writtenSequence).isEqualTo(10);
   }
 
   @Test
@@ -289,7 +317,7 @@ final class PreparedOutputTest {
     nowNanos = endNanos;
   }
 
-  private SinkOperator createOperator() {
+  private OperatorContext createContext() {
     InvocationHandler getTime = (_, _, _) -> nowNanos;
     InvocationHandler execute =
         (_, _, arguments) ->
@@ -298,19 +326,23 @@ final class PreparedOutputTest {
         (_, _, arguments) ->
             actions.add(
                 new Action(nowNanos + (long) arguments[0], actionCount++, (Runnable) arguments[1]));
+    Scheduler scheduler =
+        createStub(
+            Scheduler.class,
+            Map.of("getNanoTime", getTime, "executeBlocking", execute, "scheduleAction", schedule));
+    return TestTasks.createContext(
+        new RestoredState(List.of(), false), storage, scheduler, MEMORY_BYTES);
+  }
+
+  private SinkOperator createOperator() {
     InvocationHandler claim =
         (_, _, _) -> {
           claimCount++;
           return writer;
         };
-    Scheduler scheduler =
-        createStub(
-            Scheduler.class,
-            Map.of("getNanoTime", getTime, "executeBlocking", execute, "scheduleAction", schedule));
     var created =
         new SinkOperator(
-            TestTasks.createContext(
-                new RestoredState(List.of(), false), storage, scheduler, MEMORY_BYTES),
+            context,
             createStub(
                 Sink.class,
                 Map.of(

@@ -9,7 +9,6 @@ import io.weir.api.Job;
 import io.weir.api.KeyedStream;
 import io.weir.api.WindowedStream;
 import io.weir.api.Windows;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriverTest.UnreachableSink;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,7 +55,6 @@ final class WindowListOrderTest {
   }
 
   @Test
-  @ExpectedFailure(value = "hot-key-window-join-order", message = "pairs in offset order")
   void joinsAHotKeyInOffsetOrder() {
     int recordCount = 10_000;
     Job job = createJob("join", Windows.sliding(Duration.ofSeconds(2), Duration.ofSeconds(1)));
@@ -77,9 +76,42 @@ final class WindowListOrderTest {
     }
   }
 
-  private static Job createJob(String operation, Windows windows) {
+  @ParameterizedTest
+  @ValueSource(strings = {"join", "joinAsRightSide"})
+  void ordersAHotKeyWhoseSegmentsOverlap(String operation) {
+    var random = new Random(0);
+    Job job = createJob(operation, Windows.tumbling(Duration.ofSeconds(1)));
+    var events = new ArrayList<Event>();
+    try (var driver = new JobTestDriver(job, Map.of(), Map.of("events", PARTITION_COUNT))) {
+      driver.pipeInputAt("others", 0, 0, new Event(0, 0, 0));
+      driver.pipeInputAt("others", 0, 0, new Event(1, 0, 0));
+      for (int index = 0; index < 30_000; index++) {
+        var event = new Event(random.nextInt(), random.nextInt(8), random.nextInt(PARTITION_COUNT));
+        events.add(event);
+        driver.pipeInputAt("events", event.partition(), 0, event);
+        if (index == 15_000) {
+          driver.updateJob(job, Map.of());
+        }
+      }
+      driver.finishInput();
+      events.sort(Comparator.comparingLong(Event::time).thenComparingInt(Event::partition));
+      Stream<Event> expected =
+          operation.equals("join")
+              ? events.stream().flatMap(event -> Stream.of(event, event))
+              : Stream.concat(events.stream(), events.stream());
+      assertThat(
+              driver
+                  .readOutput("output", String.class)
+                  .equals(expected.map(Event::toString).toList()))
+          .as("pairs in timestamp, partition and offset order")
+          .isTrue();
+    }
+  }
+
+  static Job createJob(String operation, Windows windows) {
     return (graph, _) -> {
-      WindowedStream<Integer, Event> events = readEvents(graph, "events").window(windows);
+      KeyedStream<Integer, Event> keyedEvents = readEvents(graph, "events");
+      WindowedStream<Integer, Event> events = keyedEvents.window(windows);
       KeyedStream<Integer, Event> others = readEvents(graph, "others");
       others
           .<String>process("copy", String.class, (event, context) -> context.emit("" + event))
@@ -95,6 +127,14 @@ final class WindowListOrderTest {
                     others,
                     Event.class,
                     (_, list, _, context) -> list.forEach(context::emit));
+            case "joinAsRightSide" ->
+                others
+                    .window(windows)
+                    .<Event, Event>join(
+                        "window",
+                        keyedEvents,
+                        Event.class,
+                        (_, event, output) -> output.emit(event));
             default ->
                 events.<Event, Event>join(
                     "window", others, Event.class, (event, _, output) -> output.emit(event));

@@ -10,8 +10,10 @@ import io.weir.api.function.KeyedContext;
 import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.api.io.Codec;
 import io.weir.protocol.format.FormatVersion;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.runtime.operator.window.SegmentMerge.EncodedRecord;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.EntryBatch;
@@ -49,13 +51,83 @@ abstract sealed class RecordPanes implements Panes {
 
   /** One call for each pair, so that a key with many pairs spans slices and checkpoints. */
   static final class Joined extends RecordPanes {
+    private static final long MERGE_BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
     private final JoinFunction<Object, Object, Object> function;
     private final List<RecordSegments> segments;
     private @Nullable Side left;
     private @Nullable Side right;
 
-    /** One key's records on one port: those of its own lists, and then those of each segment. */
-    private final class Side {
+    /** One key's records on one port. */
+    private interface Side {
+      long getRecordCount();
+
+      Object getRecord(long recordIndex);
+    }
+
+    /** The records of a key's own lists and of its segments, in one order. */
+    private final class MergedSide implements Side {
+      final Codec<Object> codec;
+      final SegmentMerge merge;
+      final long recordCount;
+      long decodedIndex = -1;
+      @Nullable Object decodedRecord;
+
+      MergedSide(int port, StateKey key, List<Element> ownElements, List<Element> references) {
+        codec = ports.get(port).codec;
+        List<EncodedRecord> ownRecords =
+            ownElements.stream().map(this::splitElement).sorted(EncodedRecord.ORDER).toList();
+        merge =
+            new SegmentMerge(
+                references.size() + 1,
+                index ->
+                    index == 0 ? ownRecords : readRecords(port, key, references.get(index - 1)),
+                MERGE_BUFFER_BYTES);
+        recordCount = merge.countRecords();
+      }
+
+      @Override
+      public long getRecordCount() {
+        return recordCount;
+      }
+
+      @Override
+      public Object getRecord(long recordIndex) {
+        if (recordIndex != decodedIndex) {
+          decodedRecord = codec.fromBytes(merge.readValue(recordIndex));
+          decodedIndex = recordIndex;
+        }
+        return requireNonNull(decodedRecord);
+      }
+
+      private EncodedRecord splitElement(Element element) {
+        var input = new ByteReader(element.value());
+        var _ = codec.readValue(input);
+        byte[] value = Arrays.copyOf(element.value(), input.getPosition());
+        return new EncodedRecord(element.timestamp(), input.readBytes(input.getRemaining()), value);
+      }
+
+      private List<EncodedRecord> readRecords(int port, StateKey key, Element reference) {
+        var records = new ArrayList<EncodedRecord>();
+        ports
+            .get(port)
+            .visitRecords(
+                segments.get(port).readSegment(key, reference.value()),
+                (timestamp, input) -> {
+                  byte[] value = input.readBytes(input.readVarInt());
+                  byte[] position = input.readBytes(input.getRemaining());
+                  records.add(new EncodedRecord(timestamp, position, value));
+                });
+        records.sort(EncodedRecord.ORDER);
+        return records;
+      }
+    }
+
+    /**
+     * The records of a key without segments. If one of its segments has format 4, they all follow,
+     * one after the other, since a stored call index can refer to that order.
+     */
+    private final class ConcatenatedSide implements Side {
       final int port;
       final StateKey key;
       final List<Element> references;
@@ -68,16 +140,12 @@ abstract sealed class RecordPanes implements Panes {
       int blockIndex = -1;
       List<Object> block = List.of();
 
-      Side(int port, StateKey key, List<Element> elements) {
+      ConcatenatedSide(
+          int port, StateKey key, List<Element> ownElements, List<Element> references) {
         this.port = port;
         this.key = key;
-        Map<Boolean, List<Element>> groups =
-            elements.stream()
-                .collect(
-                    Collectors.partitioningBy(
-                        element -> element.timestamp() == RecordSegments.REFERENCE));
-        references = requireNonNull(groups.get(true)).stream().sorted(REFERENCE_ORDER).toList();
-        ownRecords = decodeRecords(port, requireNonNull(groups.get(false)));
+        this.references = references;
+        ownRecords = decodeRecords(port, ownElements);
         starts = new long[references.size()];
         recordCount = ownRecords.size();
         for (int index = 0; index < starts.length; index++) {
@@ -86,7 +154,13 @@ abstract sealed class RecordPanes implements Panes {
         }
       }
 
-      Object getRecord(long recordIndex) {
+      @Override
+      public long getRecordCount() {
+        return recordCount;
+      }
+
+      @Override
+      public Object getRecord(long recordIndex) {
         if (recordIndex < ownRecords.size()) {
           return ownRecords.get((int) recordIndex);
         }
@@ -101,9 +175,18 @@ abstract sealed class RecordPanes implements Panes {
       }
 
       private List<Element> readSegment(int index) {
+        byte[] reference = references.get(index).value();
         var elements = new ArrayList<Element>();
-        readElements(
-            port, segments.get(port).readSegment(key, references.get(index).value()), elements);
+        ports
+            .get(port)
+            .visitRecords(
+                segments.get(port).readSegment(key, reference),
+                (timestamp, input) -> {
+                  if (RecordSegments.isOrdered(reference)) {
+                    var _ = input.readVarInt();
+                  }
+                  elements.add(new Element(timestamp, input.readBytes(input.getRemaining())));
+                });
         return elements;
       }
     }
@@ -118,8 +201,9 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     @Override
-    void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
-      segments.get(port).appendRecord(pane, key, timestamp, value);
+    void storeRecord(
+        int port, long pane, StateKey key, long timestamp, ByteReader value, int valueLength) {
+      segments.get(port).appendRecord(pane, key, timestamp, value, valueLength);
     }
 
     @Override
@@ -140,18 +224,33 @@ abstract sealed class RecordPanes implements Panes {
       if (loaded.get(0).isEmpty() || loaded.get(1).isEmpty()) {
         return 0;
       }
-      left = new Side(0, key, loaded.get(0));
-      right = new Side(1, key, loaded.get(1));
-      return Math.multiplyExact(left.recordCount, right.recordCount);
+      left = createSide(0, key);
+      right = createSide(1, key);
+      return Math.multiplyExact(left.getRecordCount(), right.getRecordCount());
     }
 
     @Override
     public void callFunction(Window window, long callIndex, KeyedContext<Object, Object> context) {
-      long rightCount = requireNonNull(right).recordCount;
+      long rightCount = requireNonNull(right).getRecordCount();
       function.joinRecords(
           requireNonNull(left).getRecord(callIndex / rightCount),
           right.getRecord(callIndex % rightCount),
           context);
+    }
+
+    private Side createSide(int port, StateKey key) {
+      Map<Boolean, List<Element>> groups =
+          loaded.get(port).stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      element -> element.timestamp() == RecordSegments.REFERENCE));
+      List<Element> references =
+          requireNonNull(groups.get(true)).stream().sorted(REFERENCE_ORDER).toList();
+      List<Element> ownElements = requireNonNull(groups.get(false));
+      return !references.isEmpty()
+              && references.stream().allMatch(element -> RecordSegments.isOrdered(element.value()))
+          ? new MergedSide(port, key, ownElements, references)
+          : new ConcatenatedSide(port, key, ownElements, references);
     }
   }
 
@@ -214,13 +313,14 @@ abstract sealed class RecordPanes implements Panes {
         batch.writePosition(buffer);
       }
       reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
-      storeRecord(port, pane, entries.getKey(), batch.getTimestamp(), reader);
+      storeRecord(port, pane, entries.getKey(), batch.getTimestamp(), reader, value.getRemaining());
     }
     buffer = ScratchBuffers.recycleBuffer(buffer);
     ScratchBuffers.releaseArray(reader);
   }
 
-  void storeRecord(int port, long pane, StateKey key, long timestamp, ByteReader value) {
+  void storeRecord(
+      int port, long pane, StateKey key, long timestamp, ByteReader value, int valueLength) {
     ports.get(port).appendRecord(pane, key, timestamp, value);
   }
 
@@ -237,10 +337,7 @@ abstract sealed class RecordPanes implements Panes {
 
   @Override
   public final void loadEntry(int port, ByteReader list) {
-    readElements(port, list, loaded.get(port));
-  }
-
-  final void readElements(int port, ByteReader list, List<Element> elements) {
+    List<Element> elements = loaded.get(port);
     ports
         .get(port)
         .visitRecords(

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.window;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
+import io.weir.protocol.format.FormatVersion;
 import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.record.Times;
@@ -24,6 +25,9 @@ final class RecordSegments {
   private static final int SEGMENT_BYTES = 128 * 1024;
   private static final int SLOT_COUNT = 256;
 
+  /** The length of a reference of format 4. Later ones have one more byte, their format version. */
+  private static final int UNORDERED_REFERENCE_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
   /** The key and pane with the most bytes among those that share a slot. */
   private static final class Slot {
     long tag;
@@ -37,6 +41,7 @@ final class RecordSegments {
     StateKey key = new StateKey();
 
     long pane;
+    boolean isOrdered;
   }
 
   private final RecordLists lists;
@@ -58,7 +63,16 @@ final class RecordSegments {
     Arrays.setAll(slots, _ -> new Slot());
   }
 
-  void appendRecord(long pane, StateKey key, long timestamp, ByteReader value) {
+  /**
+   * Returns true if each element of the segment starts with the length of its encoded value, so
+   * that the position after that value can be compared without decoding.
+   */
+  static boolean isOrdered(byte[] referenceValue) {
+    return referenceValue.length > UNORDERED_REFERENCE_BYTES;
+  }
+
+  /** {@code value} has the record's position after its first {@code valueLength} bytes. */
+  void appendRecord(long pane, StateKey key, long timestamp, ByteReader value, int valueLength) {
     long tag = key.hash + 0x9E3779B97F4A7C15L * pane;
     Slot slot = slots[Long.hashCode(tag) & (SLOT_COUNT - 1)];
     int length = Long.BYTES + value.getRemaining();
@@ -82,7 +96,8 @@ final class RecordSegments {
       slot.segmentNumber = ++segmentCount;
       slot.key = StoredKey.copyKey(key).toStateKey();
       slot.pane = pane;
-      writeReference(pane, slot.segmentNumber);
+      slot.isOrdered = FormatVersion.isActive(5);
+      writeReference(slot);
       lists.appendRecord(
           pane, key, REFERENCE, reader.wrapRange(reference.getArray(), 0, reference.getPosition()));
     }
@@ -90,9 +105,17 @@ final class RecordSegments {
     if (slot.segmentNumber == 0) {
       lists.appendRecord(pane, key, timestamp, value);
     } else {
-      writeReference(pane, slot.segmentNumber);
+      writeReference(slot);
       segmentKey.startKey(key).writeBytes(reference.getArray(), 0, reference.getPosition());
-      lists.appendRecord(table, pane, segmentKey.finishKey(), timestamp, value);
+      buffer.setPosition(0);
+      if (slot.isOrdered) {
+        buffer.writeVarInt(valueLength);
+      }
+      buffer.writeBytes(value.getArray(), value.getPosition(), value.getRemaining());
+      reader.wrapRange(buffer.getArray(), 0, buffer.getPosition());
+      lists.appendRecord(table, pane, segmentKey.finishKey(), timestamp, reader);
+      buffer = ScratchBuffers.recycleBuffer(buffer);
+      ScratchBuffers.releaseArray(reader);
     }
   }
 
@@ -111,11 +134,14 @@ final class RecordSegments {
   }
 
   /** An attempt's number can repeat in another region, so the id also has the task's start. */
-  private void writeReference(long pane, long segmentNumber) {
+  private void writeReference(Slot slot) {
     reference.setPosition(0);
-    reference.writeLong(pane);
+    reference.writeLong(slot.pane);
     reference.writeInt(attempt);
     reference.writeLong(startMillis);
-    reference.writeLong(segmentNumber);
+    reference.writeLong(slot.segmentNumber);
+    if (slot.isOrdered) {
+      reference.writeByte(5);
+    }
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import gridcheck.dashboard.DashboardServer;
 import gridcheck.dashboard.DispatchState;
+import gridcheck.dashboard.WindowResultCounter;
 import gridcheck.job.Topic;
 import gridcheck.kafka.Cluster;
 import gridcheck.kafka.TopicReader;
@@ -27,6 +28,7 @@ final class WatchCommand implements Callable<Integer> {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @Mixin private ClusterOptions clusterOptions;
+  @Mixin private JobOptions jobOptions;
 
   @Option(names = "--duration", required = true, description = "Seconds to watch for.")
   private int durationSeconds;
@@ -40,14 +42,28 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException {
     try (Cluster cluster = clusterOptions.connectCluster()) {
-      watchTopics(cluster, new DispatchState(cluster.getPartitionCount(Topic.WINDOWS)));
+      watchTopics(cluster, new DispatchState());
     }
     return 0;
   }
 
   private void watchTopics(Cluster cluster, DispatchState state)
       throws InterruptedException, IOException {
-    try (TopicReader alerts =
+    var counter =
+        new WindowResultCounter(
+            jobOptions.createParameters(),
+            cluster.getPartitionCount(Topic.READINGS),
+            state::setExpectedResultCount);
+    try (TopicReader readings =
+            TopicReader.followTopic(
+                cluster,
+                Topic.READINGS,
+                1,
+                (partition, records) ->
+                    records.forEach(
+                        record ->
+                            counter.addRecord(partition, record.timestamp(), record.value())));
+        TopicReader alerts =
             TopicReader.followTopic(
                 cluster,
                 Topic.ALERTS,
@@ -58,9 +74,8 @@ final class WatchCommand implements Callable<Integer> {
                 cluster,
                 Topic.WINDOWS,
                 1,
-                (partition, records) ->
-                    records.forEach(
-                        record -> state.addWindow(partition, parseJson(record.value()))));
+                (_, records) ->
+                    records.forEach(record -> state.addWindow(parseJson(record.value()))));
         var dashboard = new DashboardServer(port, state)) {
       System.out.println("Dispatch dashboard: " + dashboard.getUrl());
       System.out.printf(
@@ -71,6 +86,7 @@ final class WatchCommand implements Callable<Integer> {
               () -> Arrays.stream(cluster.fetchEndOffsets(Topic.READINGS)).sum(), PERIOD_SECONDS);
       for (int second = PERIOD_SECONDS; second <= durationSeconds; second += PERIOD_SECONDS) {
         TimeUnit.SECONDS.sleep(PERIOD_SECONDS);
+        readings.rethrowFailure();
         alerts.rethrowFailure();
         windows.rethrowFailure();
         String rate = inputRate.sampleRate();

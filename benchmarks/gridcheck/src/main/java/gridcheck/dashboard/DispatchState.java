@@ -2,15 +2,14 @@ package gridcheck.dashboard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** What the dispatch dashboard shows, from the job's output topics. Thread-safe. */
+/** What the dispatch dashboard shows, from the job's topics. Thread-safe. */
 public final class DispatchState {
   private static final int ROW_COUNT = 12;
 
@@ -45,21 +44,23 @@ public final class DispatchState {
       long windowStart,
       List<Feeder> feeders) {}
 
+  private static final class PendingWindow {
+    final Map<String, Feeder> feeders = new HashMap<>();
+    int resultCount;
+
+    /** -1 until the readings have closed the window. */
+    int expectedResultCount = -1;
+  }
+
   private final ArrayDeque<JsonNode> alerts = new ArrayDeque<>();
 
-  /** The feeders of the newest complete window and of the later ones, by the window's start. */
-  private final TreeMap<Long, Map<String, Feeder>> feedersByStart = new TreeMap<>();
+  /** The incomplete windows after {@link #rankedStart}, by their start. */
+  private final TreeMap<Long, PendingWindow> pendingWindows = new TreeMap<>();
 
-  /** The start of the newest window in each partition of the topic. */
-  private final long[] newestStarts;
-
+  private long rankedStart = -1;
+  private List<Feeder> ranking = List.of();
   private long alertCount;
   private long newestReadingMillis;
-
-  public DispatchState(int windowPartitionCount) {
-    newestStarts = new long[windowPartitionCount];
-    Arrays.fill(newestStarts, Long.MIN_VALUE);
-  }
 
   public synchronized void addAlert(JsonNode alert) {
     alertCount++;
@@ -72,44 +73,53 @@ public final class DispatchState {
     }
   }
 
-  public synchronized void addWindow(int partition, JsonNode window) {
-    long start = window.path("start").asLong();
-    newestStarts[partition] = Math.max(newestStarts[partition], start);
-    if (!window.path("score").isNumber()) {
-      return;
-    }
-    long score = window.path("score").asLong();
-    var feeder =
-        new Feeder(window.path("feeder").asText(), 1, score, window.path("meter").asText(), score);
-    feedersByStart
-        .computeIfAbsent(start, _ -> new HashMap<>())
-        .merge(feeder.feeder(), feeder, Feeder::mergeWith);
-    feedersByStart.headMap(findCompleteWindow().getKey()).clear();
+  public synchronized void addWindow(JsonNode result) {
+    updateWindow(
+        result.path("start").asLong(),
+        window -> {
+          window.resultCount++;
+          if (result.path("score").isNumber()) {
+            long score = result.path("score").asLong();
+            String feeder = result.path("feeder").asText();
+            window.feeders.merge(
+                feeder,
+                new Feeder(feeder, 1, score, result.path("meter").asText(), score),
+                Feeder::mergeWith);
+          }
+        });
   }
 
-  /**
-   * The topic marks no window's end, and its partitions are published independently. So a window
-   * counts as complete once each partition has a later one.
-   */
-  private Map.Entry<Long, Map<String, Feeder>> findCompleteWindow() {
-    return Objects.requireNonNullElse(
-        feedersByStart.lowerEntry(Arrays.stream(newestStarts).min().orElseThrow()),
-        Map.entry(-1L, Map.of()));
+  /** Takes a count of {@link WindowResultCounter}, before or after the window's results. */
+  public synchronized void setExpectedResultCount(long start, int resultCount) {
+    updateWindow(start, window -> window.expectedResultCount = resultCount);
   }
 
   public synchronized Snapshot createSnapshot() {
-    Map.Entry<Long, Map<String, Feeder>> window = findCompleteWindow();
     return new Snapshot(
         System.currentTimeMillis(),
         alertCount,
         List.copyOf(alerts),
         newestReadingMillis,
-        window.getKey(),
-        window.getValue().values().stream()
-            .sorted(
-                Comparator.comparingDouble(
-                    feeder -> -feeder.scoreSum() / (double) feeder.meterCount()))
-            .limit(ROW_COUNT)
-            .toList());
+        rankedStart,
+        ranking);
+  }
+
+  private void updateWindow(long start, Consumer<PendingWindow> update) {
+    if (start <= rankedStart) {
+      return;
+    }
+    PendingWindow window = pendingWindows.computeIfAbsent(start, _ -> new PendingWindow());
+    update.accept(window);
+    if (window.resultCount == window.expectedResultCount && !window.feeders.isEmpty()) {
+      pendingWindows.headMap(start, true).clear();
+      rankedStart = start;
+      ranking =
+          window.feeders.values().stream()
+              .sorted(
+                  Comparator.comparingDouble(
+                      feeder -> -feeder.scoreSum() / (double) feeder.meterCount()))
+              .limit(ROW_COUNT)
+              .toList();
+    }
   }
 }

@@ -10,4 +10,4 @@
 
 **Test.** `HotKeyJoinTest`.
 
-**Cost.** The pairs of such a key are in timestamp order only within a segment. A window join has two new tables, `record-segments-0` and `-1`.
+**Cost.** The segments [need a merge](hot-key-window-join-order.md). A window join has two new tables, `record-segments-0` and `-1`.

@@ -59,7 +59,7 @@ final class WideCloseScenario implements AutoCloseable {
    *
    * @param crossingMillis until each source task has read the record that closes the window
    * @param idleMillis from then until the last of them has sent that time on all channels
-   * @param checkpointCount the checkpoints that commit from the due time on, through the one whose
+   * @param checkpointCount the checkpoints that commit after the crossing, through the one whose
    *     markers follow the last result
    * @param outputCheckpointCount those whose markers follow any result
    * @param commitMillis until the last of those has committed
@@ -133,11 +133,16 @@ final class WideCloseScenario implements AutoCloseable {
   Close measureClose(int windowIndex) {
     long dueMillis = WideCloseJob.getDueMillis(windowIndex);
     waitUntil(() -> queue.getMillis() >= dueMillis);
-    long previousId = commits.getCommittedId();
     observer.startClose(dueMillis);
     waitUntil(() -> job.findPublicationMillis(windowIndex) != null);
     long lastId = observer.getOutputCheckpointIds().getLast();
     long crossingMillis = job.getCrossingMillis(windowIndex);
+    long previousId =
+        commitMillisById.entrySet().stream()
+            .filter(entry -> entry.getValue() <= crossingMillis)
+            .mapToLong(Map.Entry::getKey)
+            .max()
+            .orElseThrow();
     return new Close(
         crossingMillis - dueMillis,
         observer.getWatermarkMillis() - crossingMillis,

@@ -101,4 +101,5 @@ and the release takes twice as long in a cold close. Neither was changed.
 
 - The review expected 1.3 to 2 s from this design alone. With the bug and the byte budget, it brought the last write forward by about 0.75 s on quiet machines, where a small checkpoint takes 0.3 to 0.7 s.
 - The wait for credit seemed needed for any large result. A task with a blocked output has not finished firing, so the first wait covers that. The second matters for the buffers that a task packs at its snapshot.
+- `WideCloseTest` counted checkpoints from the due time, as the table above does. One that commits before the sources cross the close delays nothing, so it now counts from that crossing.
 - `close-phases` counted the checkpoint after the last firing, and so showed two checkpoints where one had all results.

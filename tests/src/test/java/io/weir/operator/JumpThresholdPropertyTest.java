@@ -41,6 +41,9 @@ final class JumpThresholdPropertyTest {
   private static final EventTime<Event> DECLARED_TIME =
       EventTime.<Event>ofLogTime().withMaxJump(Duration.ofMillis(QUARTER));
 
+  private static final EventTime<Event> VALUE_TIME =
+      EventTime.withBoundedDisorder(Event::time, Duration.ofSeconds(5));
+
   /** What consumes the log. The joins take it as their versions. */
   private enum Consumer {
     WINDOW,
@@ -230,12 +233,65 @@ final class JumpThresholdPropertyTest {
     assertKeepsCorrectRecords(seed, EventTime.ofLogTime(), log);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8, 10, 11})
+  void ignoresAMisdatedRecordNearTheNextReportBeforeASortedFunction(int leadMinutes) {
+    List<Event> log = createCorrectRecords(new Shape(QUARTER, 10));
+    log.add(59, new Event(FAULTY_KEY, log.get(59).time() + leadMinutes * MINUTE, ""));
+    assertKeepsCorrectRecords(2, EventTime.withBoundedDisorder(Event::time, Duration.ZERO), log);
+  }
+
+  /** The log equals one with a delayed record after the first one of a report. */
   @Test
   @ExpectedFailure(value = "misdated-record-before-sorted-operator", message = ":LATE")
-  void ignoresAMisdatedRecordNearTheNextReportBeforeASortedFunction() {
-    List<Event> log = createCorrectRecords(new Shape(QUARTER, 10));
-    log.add(59, new Event(FAULTY_KEY, log.get(59).time() + 10 * MINUTE, ""));
-    assertKeepsCorrectRecords(2, EventTime.withBoundedDisorder(Event::time, Duration.ZERO), log);
+  void ignoresAMisdatedRecordAtTheNextReportBeforeASortedFunction() {
+    ignoresAMisdatedRecordNearTheNextReportBeforeASortedFunction(15);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2", "10, 3", "60, 2", "60, 3"})
+  void ignoresMisdatedRecordsBeforeTheLastOneOfAShortLog(int stepSeconds, int misdatedCount) {
+    List<Event> log = createCorrectRecords(new Shape(1_000L * stepSeconds, 1)).subList(0, 12);
+    var misdated = new Event(FAULTY_KEY, log.getLast().time() + 30 * MINUTE, "");
+    log.addAll(10, Collections.nCopies(misdatedCount, misdated));
+    assertKeepsCorrectRecords(2, VALUE_TIME, log);
+    log.removeLast();
+    assertKeepsCorrectRecords(2, VALUE_TIME, log);
+  }
+
+  /** The record of an earlier report arrives at each position in turn. */
+  @ParameterizedTest
+  @CsvSource({"10, 1", "900, 1", "900, 2", "900, 3", "3600, 1"})
+  void ignoresADelayedReportBeforeASortedFunction(int stepSeconds, int groupSize) {
+    for (int index = 4 * groupSize; index < 7 * groupSize; index++) {
+      for (int reportCount = 1; reportCount <= 3; reportCount++) {
+        List<Event> log =
+            createCorrectRecords(new Shape(1_000L * stepSeconds, groupSize)).subList(0, 40);
+        log.add(
+            index + 1, new Event(FAULTY_KEY, log.get(index - reportCount * groupSize).time(), ""));
+        assertKeepsCorrectRecords(2, VALUE_TIME, log);
+      }
+    }
+  }
+
+  /** The slow clock is part of each report, so its first record precedes any log time. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void ignoresASlowClockAmongTheFirstRecords(int seed) {
+    var random = new Random(31L * seed);
+    long delayMillis = new long[] {6 * MINUTE, DAY, START}[random.nextInt(3)];
+    long stepMillis = delayMillis >= DAY && random.nextBoolean() ? QUARTER : 1_000;
+    List<Event> correct = createCorrectRecords(new Shape(stepMillis, 6));
+    assertCorrectResults(
+        seed, correct, addSlowClock(correct, random.nextInt(2, 7), delayMillis), random);
+  }
+
+  /** Such a start equals a correct record that is followed by a batch of misdated ones. */
+  @Test
+  @ExpectedFailure(value = "slow-clock-sets-first-time", message = ":FUTURE")
+  void ignoresASlowClockThatWritesTheFirstRecord() {
+    List<Event> correct = createCorrectRecords(new Shape(1_000, 6));
+    assertKeepsCorrectRecords(1, VALUE_TIME, addSlowClock(correct, 0, DAY));
   }
 
   @Test
@@ -306,6 +362,17 @@ final class JumpThresholdPropertyTest {
                 : new Event("key" + log.size(), START + quarter * QUARTER, ""));
       }
       Collections.shuffle(log.subList(quarter * meterCount, log.size()), random);
+    }
+    return log;
+  }
+
+  /** Adds a record at {@code indexInReport} of each report of six. */
+  private static List<Event> addSlowClock(
+      List<Event> correct, int indexInReport, long delayMillis) {
+    var log = new ArrayList<>(correct);
+    for (int index = correct.size() - 6; index >= 0; index -= 6) {
+      long time = correct.get(index).time() - delayMillis;
+      log.add(index + indexInReport, new Event(FAULTY_KEY, time, ""));
     }
     return log;
   }

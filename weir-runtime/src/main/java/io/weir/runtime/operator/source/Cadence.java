@@ -27,7 +27,7 @@ record Cadence(long lastStepMillis, long intervalMillis, long stepTime) {
     return isCurrent(logTime, settings) ? intervalMillis : 0;
   }
 
-  private boolean isCurrent(long logTime, JumpSettings settings) {
+  boolean isCurrent(long logTime, JumpSettings settings) {
     return logTime >= stepTime && logTime - stepTime <= settings.getMaxJumpMillis();
   }
 }

@@ -77,7 +77,7 @@ final class JumpLimits {
 
   /** Returns the part of {@link #findMaxStep} that no recent gap has raised. */
   long findMinStep() {
-    long intervalMillis = cadence.findIntervalMillis(partition.logTime, settings);
+    long intervalMillis = findKnownIntervalMillis();
     // An update has declared the reporting interval regular, and so the retained clock correct.
     return intervalMillis > 0 && intervalMillis <= settings.getMaxJumpMillis()
         ? Times.addMillis(findClockTime() - partition.logTime, settings.minJumpMillis())
@@ -93,6 +93,16 @@ final class JumpLimits {
   boolean isPlausible(long jumpTime) {
     return partition.logTime == Times.UNKNOWN
         || jumpTime <= Times.addMillis(partition.logTime, findMaxLead());
+  }
+
+  /** Returns the reporting interval that the last steps show, or 0 if the partition has none. */
+  long findKnownIntervalMillis() {
+    return cadence.findIntervalMillis(partition.logTime, settings);
+  }
+
+  /** Returns true if the log time has advanced, and recently by no more than the maximum jump. */
+  boolean hasShortSteps() {
+    return history.stepCount() > 1 && !cadence.isCurrent(partition.logTime, settings);
   }
 
   RunningClock extendClock(RunningClock clock, long jumpTime) {
@@ -115,8 +125,6 @@ final class JumpLimits {
   }
 
   private long findIntervalMillis() {
-    return Math.max(
-        cadence.findIntervalMillis(partition.logTime, settings),
-        history.isComplete() ? 0 : INITIAL_INTERVAL_MILLIS);
+    return Math.max(findKnownIntervalMillis(), history.isComplete() ? 0 : INITIAL_INTERVAL_MILLIS);
   }
 }

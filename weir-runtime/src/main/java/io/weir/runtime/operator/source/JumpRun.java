@@ -14,6 +14,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a {@link TimeJumpFilter} from an undecided jump on. Counts them, and bounds the
@@ -58,7 +59,10 @@ final class JumpRun {
 
   private long minContradictingTime = Times.END;
   private long maxInterruptingTime = Times.UNKNOWN;
-  private boolean hasFirstTime;
+
+  /** Null if the partition had a log time at the last jump. */
+  private @Nullable FirstTimes firstTimes;
+
   private boolean ascending = true;
   private long heldBytes;
 
@@ -134,10 +138,15 @@ final class JumpRun {
   }
 
   boolean isConfirmed() {
+    if (firstTimes != null && firstTimes.isContested()) {
+      return false;
+    }
     long spanMillis = streak.getMax() - streak.getMin();
     // A declared maximum jump also lets one step confirm the first time.
     boolean trusted =
-        hasFirstTime && settings.declaresMaxJump() && spanMillis <= settings.getMaxJumpMillis();
+        firstTimes != null
+            && settings.declaresMaxJump()
+            && spanMillis <= settings.getMaxJumpMillis();
     return (streak.getCount() >= (trusted ? 2 : MIN_CONFIRMATION_COUNT)
             && spanMillis >= MIN_CONFIRMATION_SPAN_MILLIS)
         || (confirmsEarlierStreak() && (isFull() || contestedClock.isEstablished()));
@@ -154,7 +163,7 @@ final class JumpRun {
    * keep their own times then. A misdated version delays nothing, so 2 suffice.
    */
   boolean mustReleaseFirstRecords() {
-    return hasFirstTime
+    return firstTimes != null
         && holdsRecords()
         && ascending
         && !settings.rules().keepsLogTimeOrder()
@@ -200,12 +209,19 @@ final class JumpRun {
     }
     awaitingIndex = isFirstTime ? 0 : awaitingIndex;
     ascending &= time >= Times.subtractMillis(maxJumpTime, settings.disorderMillis());
-    hasFirstTime = isFirstTime;
-    streak.accept(time);
+    if (isFirstTime) {
+      firstTimes = firstTimes == null ? new FirstTimes(settings) : firstTimes;
+      firstTimes.addTime(time);
+      streak = firstTimes.getStreak();
+      minJumpTime = firstTimes.findMinTime();
+    } else {
+      firstTimes = null;
+      streak.accept(time);
+      minJumpTime = Math.min(minJumpTime, time);
+    }
     clock = limits.extendClock(clock, time);
     jumpIndexes.set(entries.size());
     jumpCount++;
-    minJumpTime = Math.min(minJumpTime, time);
     maxJumpTime = Math.max(maxJumpTime, time);
     addEntry(entry);
   }

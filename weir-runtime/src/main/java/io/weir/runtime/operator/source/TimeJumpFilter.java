@@ -257,8 +257,10 @@ final class TimeJumpFilter {
     } else {
       // No streak will come, so a majority of plausible jumps outweighs a delayed record.
       long firstTime = run.getEntries().getFirst().time();
+      // Where short steps are regular, a record at the log time can have just advanced it.
+      long maxDelayedTime = limits.hasShortSteps() ? partition.logTime - 1 : partition.logTime;
       boolean outweighs =
-          run.outnumbersRecordsThrough(partition.logTime)
+          run.outnumbersRecordsThrough(maxDelayedTime)
               && limits.isPlausible(firstTime)
               && firstTime <= run.getMinJumpTime();
       decideRun(outweighs ? Math.min(firstTime, time) : time, Times.UNKNOWN);
@@ -360,11 +362,13 @@ final class TimeJumpFilter {
         ? needsOrderedLogTimes()
         : sorted && run.getInterruptionCount() < MIN_CONFIRMATION_COUNT) {
       // The log time advances at the first reached jump, which makes its interruptions late.
-      for (int index = 0; index < length; index++) {
-        if (isReached.test(index)) {
-          nextTime = entries.get(index).time();
-          length = index;
-        }
+      int index = 0;
+      while (index < length && !isReached.test(index)) {
+        index++;
+      }
+      if (index < length) {
+        length = findFirstPrecedingJump(index);
+        nextTime = entries.get(length).time();
       }
     }
     long refutingTime =
@@ -378,6 +382,20 @@ final class TimeJumpFilter {
     advanceLogTime(nextTime);
     run = new JumpRun(settings);
     replayEntries(entries.subList(length, entries.size()), false);
+  }
+
+  /**
+   * Returns the first of the ascending jumps up to {@code index}, which make no further one late.
+   */
+  private int findFirstPrecedingJump(int index) {
+    List<Entry> entries = run.getEntries();
+    int firstIndex = index;
+    while (firstIndex > 0
+        && run.isJumpIndex(firstIndex - 1)
+        && entries.get(firstIndex - 1).time() <= entries.get(firstIndex).time()) {
+      firstIndex--;
+    }
+    return firstIndex;
   }
 
   /** Returns false if both the jumps and the records between them can keep their own times. */
@@ -418,7 +436,7 @@ final class TimeJumpFilter {
 
   /**
    * Returns true if that entry is a jump which the log has reached at {@code reachedTime}. Unless
-   * {@code confirmsAll}, it must be nearer to that than to the log time, or make no record late.
+   * {@code confirmsAll}, it must make no record late, or be a report that leads to that time.
    */
   private boolean isReachedJump(int index, long reachedTime, boolean confirmsAll) {
     long time = partition.clampTime(run.getEntries().get(index).time());
@@ -427,7 +445,24 @@ final class TimeJumpFilter {
         && time <= Times.addMillis(reachedTime, settings.disorderMillis())
         && (confirmsAll
             || leadMillis <= settings.maxDelayMillis()
-            || Times.subtractMillis(reachedTime, leadMillis) < time);
+            || isPrecedingReport(time, reachedTime));
+  }
+
+  /**
+   * Returns true if a jump to {@code time} is more likely a report before the one at {@code
+   * reachedTime} than a misdated record of the report at the log time.
+   */
+  private boolean isPrecedingReport(long time, long reachedTime) {
+    long leadMillis = time - partition.logTime;
+    long intervalMillis = limits.findKnownIntervalMillis();
+    if (intervalMillis == 0
+        || !limits.isPlausible(time)
+        || reachedTime > Times.addMillis(time, limits.findMaxLead())) {
+      return Times.subtractMillis(reachedTime, leadMillis) <= time;
+    }
+    // A report can be early by a quarter of the interval.
+    return leadMillis >= intervalMillis - intervalMillis / 4
+        || time >= Times.subtractMillis(reachedTime, settings.disorderMillis());
   }
 
   /** Returns the highest time of a jump that a pause or the reporting interval explains. */

@@ -101,7 +101,10 @@ public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<S
     try {
       byte[] bytes = codec.toBytes(function.apply(samples.createSample(sampleIndex, changedLeaf)));
       return Integer.toHexString((int) KeyHash.computeHash(bytes, 0, bytes.length));
-    } catch (ReflectiveOperationException | RuntimeException | AssertionError _) {
+    } catch (ReflectiveOperationException
+        | RuntimeException
+        | AssertionError
+        | StackOverflowError _) {
       // The job's code may refuse values that its real input never has.
       return NO_KEY;
     }

@@ -49,8 +49,11 @@ final class SampleRecords {
   /** The lowest number of the first sample is 2 to this power. */
   private static final int MIN_EXPONENT = 2;
 
-  /** That of the last samples, whose numbers reach the largest {@code int}. */
-  private static final int MAX_EXPONENT = 30;
+  /**
+   * That of the last samples. Beyond it, a loop that multiplies an {@code int} until it reaches a
+   * number would overflow and never end.
+   */
+  private static final int MAX_EXPONENT = 27;
 
   private static final Map<Class<?>, Scalar> SCALARS =
       Map.ofEntries(

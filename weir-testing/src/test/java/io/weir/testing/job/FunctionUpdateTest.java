@@ -180,6 +180,52 @@ final class FunctionUpdateTest {
     assertThat(maxSize.get()).isBetween(1000L, 1L << 18);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 8, 10, 16, 60, 64, 1000, 1024})
+  void passesNoNumberWhoseNextPowerOverflows(int base) {
+    var maxPower = new AtomicLong();
+    Job job =
+        createCount(
+            "count",
+            order -> {
+              long power = 1;
+              while (power <= order.shop()) {
+                power *= base;
+              }
+              maxPower.accumulateAndGet(power, Math::max);
+              return power;
+            });
+    new JobTestDriver(job, Map.of()).close();
+    assertThat(maxPower.get()).isBetween(1L << 27, (long) Integer.MAX_VALUE);
+  }
+
+  @Test
+  void acceptsAKeyFunctionThatRecursesByANumber() {
+    try (var driver =
+        new JobTestDriver(createCount("count", order -> computeSum(order.shop())), Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("3 1");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "widened-key-component-refused", message = "another key than before")
+  void acceptsAWidenedComponentOfAComputedKey() {
+    Job stored =
+        createCount(
+            "count",
+            IntOrder.class,
+            _ -> new IntOrder(1, 2),
+            order -> Long.valueOf(order.customer() * 1000 + order.shop()));
+    try (var driver = new JobTestDriver(stored, Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      Job widened = createCount("count", order -> order.customer() * 1000 + order.shop());
+      assertThat(catchThrowable(() -> driver.updateJob(widened, Map.of()))).isNull();
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("1002 1", "1002 2");
+    }
+  }
+
   @Test
   void refusesAnotherIntComponentUnderEachDivisor() {
     for (int exponent = 0; exponent <= 8; exponent++) {
@@ -247,6 +293,10 @@ final class FunctionUpdateTest {
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class)).isEmpty();
     }
+  }
+
+  private static long computeSum(long limit) {
+    return limit == 0 ? 0 : limit + computeSum(limit - 1);
   }
 
   private static Job createJob(Operator operator, Function<Order, String> keyFunction) {

@@ -3,7 +3,7 @@
 - **Found by** independent testing of 60ab15aa.
 - **Symptoms.** An update from `customer / 1000` to `shop / 1000`, both `int`, was accepted, and a shop continued a customer's count. A key function that used a `long` as the scale of a `BigDecimal` ended the planning worker with the tasks of its other jobs, which 0.4.0 did not.
 - **Cause.** Key functions are compared on generated records. The `int` samples were below 1,000, since nine digits had ended a worker, and the `long` samples still had nine.
-- **Fix.** No one size avoids both, so all numbers double from each sample to the next, up to the largest `int`. The samples end once a call allocates 64 KiB more than the first one.
+- **Fix.** No one size avoids both, so all numbers double from each sample to the next, [up to 2^28](key-sample-hangs-planning.md). The samples end once a call allocates 64 KiB more than the first one.
 - **Test.** `FunctionUpdateTest.refusesAnotherIntComponentUnderEachDivisor` and `passesNoLargeSizeToAKeyFunctionThatAllocatesByIt`.
 - **Cost.** At most as many calls as before. A function that allocates by a value for only a few of the samples can still meet a large one first.
 - **Open.** Two functions can agree on all samples and differ on real records, which is an expected failure. No finite set of records, real or generated, proves that two functions are equal.

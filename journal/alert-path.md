@@ -65,6 +65,26 @@ on 12 cores of a shared machine, for 30 s after a warm-up of 15. Every output of
 Three more runs were to compare the pause, with a constant round trip of 3 ms and 520 idle connections. The host withheld a fifth of the machine, and they are useless: a p50 of 275 ms with the pause, 1,268 without, and 645 without any change, at an input's p50 of 52, 298 and 116.
 The first had replicated writes of 32 ms, so the brokers' lack of CPU time explains much of the table above too. A first run at `9:70` had writes of 73 ms, and alerts of 632 and 952.
 
+On one machine without delays, `benchmarks/grid delay --rate 300000 --duration 40` used 4.07, 3.76 and 4.11 cores with those two changes, and 4.28 and 3.98 without; two more runs without them hit a time limit.
+The machine was too busy to compare the delays: p50 was 79, 48 and 69 ms against 142 and 54. A run with a killed alert worker had exact output.
+
+## The result on 400 workers
+
+One run of b34e5af0, which also has other changes, on other machines than the first two. Its output was exact in the verified sixteenth of the keys.
+
+| part | typical | slowest 1% |
+| --- | --- | --- |
+| the input's acknowledgment, and the slowest heartbeat | 26.1 | 117.1 |
+| the fetches, and the join's release | 5.3 | 15.6 |
+| the wait for the checkpoint, its markers and its append | 23.4 | 33.1 |
+| **the commit** | **7.9** | 30.7 |
+| the rest of the transaction's write, and the wait for its turn | 4.1 | 119.9 |
+| `EndTxn`, the markers and the consumer | 17.6 | 78.7 |
+| in all | 84.4 | 395.0 |
+
+The commit fell by 11 to 14 ms, and the wait for the previous transaction by 4. The coordinators used 0.7 cores instead of 0.5 to 0.6.
+The continuous fetches show no gain with these quick brokers. **The worst writer's p99 of 362 ms misses the target of 250,** and is above the 277 and 260 of the first two runs. Four fifths of those alerts' time is in Kafka's writes, and why they were slow was not traced.
+
 ## Not adopted
 
 | option | finding |

@@ -89,6 +89,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the replay's time goes](replay-profile.md)
 - [Partition runs, so that a replay's keys repeat](partition-runs.md)
 - [The output of a window close](window-close.md)
+- [Writing a close to Kafka before its commit](prepared-close.md)
 - [The duration of one wide checkpoint](wide-checkpoint.md)
 - [Storing a close's output during the lead](early-output.md)
 - [The CPU time of a window close](close-cost.md)

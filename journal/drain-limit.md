@@ -37,6 +37,8 @@ The bytes were on the sources' workers, and 11 to 18 MB each suggest the first f
 | grants received in the first 4 s, on 560 simulated channels with relays, in two seeds | not run | 9,122 and 4,920 | at most 1,680 |
 | channel state of the largest first checkpoint, in MB: 2 sources and 1,400 tasks on 6 processes, one run each on a saturated machine | 0.1 | 2.6 | 0.5 |
 
+In one run on 400 workers with that start, the first two checkpoints under load had 7 and 10 MB of channel state. They still took over 3 s each, and the first close began 7 s late, for a cause that was not examined here.
+
 The price is that a backlog can queue 16 KiB for each channel before a slow window function has first run. A start with other operators, or with fewer tasks, is still slow.
 Extrapolating the rate of storing would have the same price. A drain that stores its input and fires nothing would need no limit for aligned windows; it was not built.
 

@@ -29,6 +29,15 @@ A profile of 2,800 window tasks and 32 shards on 8 local processes was flat. Sen
 A worker with a shard behind windows leaves its write group, if the windows have at least four times as many workers as the shards. Its stripes are then followed only by its index, and need no verification by another worker.
 The group writes at the same time. The placement already records each worker's object, so no format changes.
 
+| ms, for each close of a run | in groups | own objects |
+| --- | --- | --- |
+| 400 workers: from the last shard's snapshot until the checkpoint is durable | 654, 865, 911 | 575, 443, 544, 481 |
+| the same runs: from its start until its commit | 1,298, 1,485, 1,184 | 1,348, 1,080, 1,050, 946 |
+| 17 local workers behind the delay proxy: from its start until it is durable | 1,606, 1,352, 1,022, 882; and 1,913, 1,283, 1,243, 902, 1,199 | 792, 794, 821, 998 |
+
+The runs on 400 workers are one each, of 923f6c3d and b34e5af0, on different clusters and with other changes between them. The group's object is now the last write, and takes longer beside the stripes: up to 460 to 800 ms instead of 250 to 480.
+The local runs used a patch without the factor of four. The second one in groups reached its time limit before its verification; the others were exact. The cores were not free for three pairs.
+
 In the simulator, with 128 workers and 10 shards of 9 MB, eight closes committed after a mean of 814 ms instead of 842, which is within their spread. Its groups have almost no state, so it lacks the large object that this removes.
 `BurstWorkerTest` kills a worker during such a close. One run on 35 processes, in which a shard's worker was killed, had exact output.
 

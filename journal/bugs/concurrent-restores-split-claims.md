@@ -6,3 +6,4 @@
 - **Not changed.** Claims of several shards are not atomic. The earlier job could take its shards back unasked only if it knew that the later one can never pass its barrier. Otherwise each could publish in some shards, and neither would have an exact way on.
   It names `take-over-sink`, which checks all shards first.
 - **Test.** `publishesExactOutputAfterTwoConcurrentRestores` had required that one job always continues by itself. If none does, it now requires exactly these two refusals, and the exact output after that repair. It passed 600 seeds.
+  `continuesOneOfTwoConcurrentRestores` keeps the former requirement as an expected failure. That failed in 5 of 300 seeds at c5f77139, and in 11 at ab6804d2.

@@ -15,7 +15,9 @@ import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.SharedDestination.Shard;
 import io.weir.store.MemoryStore;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,6 +148,30 @@ final class SinkMatchingPropertyTest {
 
   @SeededTest(seedCount = 6)
   void publishesExactOutputAfterTwoConcurrentRestores(long seed) throws IOException {
+    restoreConcurrently(seed);
+
+    if (!queue.runUntil(20_000, () -> countPublishedItems() == items.size())) {
+      takeOverSplitShards();
+    }
+    assertThat(queue.runUntil(40_000, () -> countPublishedItems() == items.size())).isTrue();
+  }
+
+  /** A few percent of the seeds reach the race, and the first of them ends the test. */
+  @Test
+  @ExpectedFailure(value = "concurrent-restores-split-claims", message = "output without a repair")
+  void continuesOneOfTwoConcurrentRestores() throws IOException {
+    for (long seed = 0; seed < 1000; seed++) {
+      var run = new SinkMatchingPropertyTest();
+      run.directory = Files.createDirectory(directory.resolve("seed-" + seed));
+      run.restoreConcurrently(seed);
+
+      assertThat(run.queue.runUntil(60_000, () -> run.countPublishedItems() == run.items.size()))
+          .as("output without a repair, with seed=%d", seed)
+          .isTrue();
+    }
+  }
+
+  private void restoreConcurrently(long seed) throws IOException {
     startJob(seed);
     createSavepoint(clusters.getFirst(), true);
     completeCall(clusters.getFirst(), leader -> leader.cancelJob("job", false));
@@ -159,11 +185,6 @@ final class SinkMatchingPropertyTest {
     }
     runFor(10_000);
     inputEnded = true;
-
-    if (!queue.runUntil(20_000, () -> countPublishedItems() == items.size())) {
-      takeOverSplitShards();
-    }
-    assertThat(queue.runUntil(40_000, () -> countPublishedItems() == items.size())).isTrue();
   }
 
   /**

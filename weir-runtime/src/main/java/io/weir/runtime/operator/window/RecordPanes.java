@@ -108,18 +108,8 @@ abstract sealed class RecordPanes implements Panes {
       }
 
       private List<EncodedRecord> readRecords(int port, StateKey key, Element reference) {
-        var records = new ArrayList<EncodedRecord>();
-        ports
-            .get(port)
-            .visitRecords(
-                segments.get(port).readSegment(key, reference.value()),
-                (timestamp, input) -> {
-                  byte[] value = input.readBytes(input.readVarInt());
-                  byte[] position = input.readBytes(input.getRemaining());
-                  records.add(new EncodedRecord(timestamp, position, value));
-                });
-        records.sort(EncodedRecord.ORDER);
-        return records;
+        ByteReader list = segments.get(port).readSegment(key, reference.value());
+        return new SortedSegment(list.readBytes(list.getRemaining()));
       }
     }
 

@@ -83,14 +83,16 @@ final class SegmentMerge {
       List<EncodedRecord> records = segmentReader.apply(segmentIndex);
       var output = new ByteWriter();
       int index = nextIndex;
+      EncodedRecord record = records.get(index);
       do {
-        writeArray(records.get(index).value(), output);
+        writeArray(record.value(), output);
         if (++index < segmentSize) {
-          output.writeLong(records.get(index).timestamp());
-          writeArray(records.get(index).position(), output);
+          record = records.get(index);
+          output.writeLong(record.timestamp());
+          writeArray(record.position(), output);
         }
       } while (index < segmentSize
-          && output.getPosition() + records.get(index).value().length < bufferBytes / overlapCount);
+          && output.getPosition() + record.value().length < bufferBytes / overlapCount);
       buffer = new ByteReader(output.toByteArray());
     }
   }

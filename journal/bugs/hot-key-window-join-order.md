@@ -7,7 +7,7 @@
 - **Format.** A segment of format 5 stores each value's length, so that the merge decodes nothing to compare positions. A side with a segment of format 4 keeps the former order, to which a stored call index can refer. Records of different segments with equal timestamps and positions follow their segments' order.
 - **Rejected.** Sorting all records needs the heap that the segments save. An external sort needs files that a firing does not have.
 - **Test.** `SegmentMergeTest`, `HotKeyUpgradeTest`, and the two hot keys of `WindowListOrderTest`.
-- **Cost.** One byte for each record in a segment, and the CPU time below, from the first to the last call for one key in the test driver. The machine was shared. Once the overlapping segments exceed the buffer, the time grows with the square of their size. Keys without segments take the same path as before.
+- **Cost.** One byte for each record in a segment, and the CPU time below, from the first to the last call for one key in the test driver. The machine was shared. Once the overlapping segments exceed the buffer, the time [grows with the square of their size](shuffled-hot-key-fires-slowly.md); the table precedes that issue's partial fix. Keys without segments take the same path as before.
 
 | records | heap | c5f77139, ms | merged, ms |
 | --- | --- | --- | --- |

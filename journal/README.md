@@ -95,6 +95,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The CPU time of a window close](close-cost.md)
 - [Speculative firing](speculative-firing.md)
 - [One checkpoint for a close](close-checkpoint.md)
+- [The changes to a close, measured on one machine](one-machine-close.md)
 - [The alert worker's cores](alert-worker.md)
 - [A cold worker](cold-start.md)
 - [Compact batches](compact-batches.md)

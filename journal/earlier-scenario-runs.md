@@ -1,6 +1,6 @@
 # Earlier runs on one machine
 
-These are the runs of builds before 0e01fcb5. [Failure benchmarks](../docs/benchmarks/failures.md) and [Performance](../docs/benchmarks/performance.md#one-machine) have the methods and the current figures.
+These are the runs of builds before 0e01fcb5, and the live runs of 3078b65d. [Failure benchmarks](../docs/benchmarks/failures.md) and [Performance](../docs/benchmarks/performance.md#one-machine) have the methods and the current figures.
 A fault run below had no checkpoint log unless its row says so.
 
 ## Faults and operations
@@ -154,6 +154,17 @@ Five runs had over 300 s of steal time, which is 3 to 10 cores, so only one stea
 
 At 7469142a, Jet, Weir and Weir's storm alternated. At 8f88e5bb, the storm and Jet alternated, and Jet's third run was omitted for lack of time.
 At 0cce3dba, Weir alternated with unverified runs without speculation, which are in [the journal](speculative-firing.md#with-and-without-speculation). The cores include the standby. No run was without one.
+
+### At 3078b65d
+
+Each of these runs preceded the run of Jet with the same number in [Performance](../docs/benchmarks/performance.md#alert-and-window-delay), on the same machine. All output was exact.
+
+| run | alert p50 | p99 | p99.9 | window p50 | p99 | engine's cores | steal time, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Weir 1 | 29 | **87** | 133 | 1,367 | **2,310** | **5.4** | 13 |
+| Weir 2 | 28 | 53 | 74 | 1,089 | **1,714** | **4.6** | 2 |
+| Weir 3 | 28 | 52 | 77 | 1,066 | **1,675** | **4.6** | 2 |
+| target | | 60 | | | 1,500 | 3.5 | |
 
 ## Replay
 

@@ -380,9 +380,6 @@ final class JobRewindTest {
     }
     scenario.submitJob(Map.of("fails", "true"));
     scenario.advanceClock(10_000);
-    // An attempt that commits between the preview and the rewind would give them different bases.
-    var errors = scenario.cluster.getLastRecord().errors();
-    scenario.waitUntil(() -> !scenario.cluster.getLastRecord().errors().equals(errors));
 
     String predictedRefusal = previewRewind((int) scenario.acknowledgedOffset, Map.of()).refusal();
     CompletableFuture<?> rewind = rewindJob((int) scenario.acknowledgedOffset, Map.of(), false);
@@ -395,6 +392,25 @@ final class JobRewindTest {
 
     scenario.advanceClock(20_000);
     assertThat(new TreeSet<>(scenario.readColumn("copies", "id")).size()).isEqualTo(itemCount);
+  }
+
+  @SeededTest(seedCount = 2)
+  void keepsTheRestartBackoffOfAFailingJobInAPreview(long seed) {
+    startJob(seed);
+    scenario.cluster.expectedErrors.add("injected failure at the start");
+    scenario.failingRegionName = "main";
+    assertThat(updateJob(Map.of())).isCompleted();
+    int firstAttempt = scenario.cluster.getLastRecord().deployment().attempt();
+    scenario.waitUntil(
+        () -> scenario.cluster.getLastRecord().deployment().attempt() >= firstAttempt + 5);
+    // The backoff after this attempt's failure exceeds the remaining duration of the test.
+    scenario.advanceClock(1000);
+    int failedAttempt = scenario.cluster.getLastRecord().deployment().attempt();
+
+    assertThat(previewRewind(5, DROP_STATE).refusal()).isNull();
+    scenario.advanceClock(1000);
+
+    assertThat(scenario.cluster.getLastRecord().deployment().attempt()).isEqualTo(failedAttempt);
   }
 
   private JobView getSideRegion() {

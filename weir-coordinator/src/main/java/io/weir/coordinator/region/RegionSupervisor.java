@@ -222,7 +222,9 @@ public final class RegionSupervisor {
 
   /** The result is the checkpoint of a pin, and otherwise null. */
   public CompletableFuture<Deployment.@Nullable Base> requestHalt(HaltRequest request) {
-    if (state instanceof AwaitingRestart awaiting) {
+    // A pin takes the last checkpoint of a failing region, which a restart would replace.
+    boolean keepsBackoff = request instanceof HaltRequest.Pin && isStoppedOrFailing();
+    if (state instanceof AwaitingRestart awaiting && !keepsBackoff) {
       enterState(new AwaitingRestart(awaiting.failure(), period.getMillis()));
     }
     if (request instanceof HaltRequest.Update(RegionChange change)) {

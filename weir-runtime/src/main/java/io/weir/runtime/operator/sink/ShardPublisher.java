@@ -268,7 +268,7 @@ final class ShardPublisher {
       // The publication repeats the work with a new writer, and reports an error that persists.
       LOGGER.info(
           "{} has failed to prepare its output: {}", shard, stalls.maskText(exception.toString()));
-      closeWriter();
+      replaceFailedWriter();
     }
     requests.forEach(request -> request.range().releaseBlobs());
   }
@@ -295,8 +295,17 @@ final class ShardPublisher {
         closeWriter();
       }
     } catch (IOException | RuntimeException | Error _) {
-      closeWriter();
+      replaceFailedWriter();
     }
+  }
+
+  /**
+   * A failed writer may leave its transaction open until the next claim. Without a commit no
+   * publication makes that claim, so the confirmation does.
+   */
+  private void replaceFailedWriter() {
+    closeWriter();
+    scheduleConfirmation(publishedSequence);
   }
 
   private void attemptPublication(ChunkRange chunks) {

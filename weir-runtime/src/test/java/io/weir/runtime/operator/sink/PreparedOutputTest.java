@@ -18,6 +18,8 @@ import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
 import io.weir.state.checkpoint.JobStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs one shard in virtual time, with a writer that records what precedes each commit. */
@@ -60,16 +63,23 @@ final class PreparedOutputTest {
     }
 
     @Override
-    public boolean appendChunks(List<byte[]> chunks, long lastSequence, Duration timeout) {
+    public boolean appendChunks(List<byte[]> chunks, long lastSequence, Duration timeout)
+        throws IOException {
       assertThat(lastSequence - chunks.size()).isEqualTo(writtenSequence);
       assertThat(chunks.size() * CHUNK_BYTES).isLessThanOrEqualTo(MAX_CALL_BYTES);
       openNanos = writtenSequence == publishedSequence ? nowNanos : openNanos;
       writtenSequence = lastSequence;
+      if (appendFails) {
+        throw new IOException("disconnected after lastSequence=" + lastSequence);
+      }
       return true;
     }
 
     @Override
-    public void discardChunks() {
+    public void discardChunks() throws IOException {
+      if (discardFails) {
+        throw new IOException("disconnected before the abort");
+      }
       discardCount++;
       endTransaction(publishedSequence);
     }
@@ -161,6 +171,9 @@ final class PreparedOutputTest {
   private int claimCount;
   private int storeReadCount;
   private boolean diskFull;
+  private boolean appendFails;
+  private boolean discardFails;
+  private long outageEndNanos;
   private final OperatorContext context = createContext();
   private final TaskSignals signals = context.signals();
   private final SinkOperator operator = createOperator();
@@ -222,6 +235,28 @@ final class PreparedOutputTest {
 
     assertThat(writer.publishedSequence).isEqualTo(100);
     assertThat(claimCount).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 7500", "false, 0", "false, 7500"})
+  void abortsTheTransactionOfAFailedWriterWithoutACommit(boolean failsInAppend, long outageMillis) {
+    advanceTime(5000);
+    appendFails = failsInAppend;
+    discardFails = !failsInAppend;
+    outageEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(outageMillis);
+    addChunks(100);
+    takeSnapshot(1);
+    advanceTime(0);
+    assertThat(writer.writtenSequence).isPositive();
+
+    advanceTime(Math.max(3000, outageMillis + 1000));
+    assertThat(writer.writtenSequence).isZero();
+    assertThat(operator.getStallCause()).isNull();
+
+    operator.handleCommit(1);
+    advanceTime(0);
+    assertThat(writer.publishedSequence).isEqualTo(100);
+    assertThat(claimCount).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -337,7 +372,11 @@ final class PreparedOutputTest {
   private SinkOperator createOperator() {
     InvocationHandler claim =
         (_, _, _) -> {
+          if (nowNanos < outageEndNanos) {
+            throw new UncheckedIOException(new IOException("unreachable at nowNanos=" + nowNanos));
+          }
           claimCount++;
+          writer.endTransaction(writer.publishedSequence);
           return writer;
         };
     var created =

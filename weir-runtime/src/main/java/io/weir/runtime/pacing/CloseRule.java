@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * journal/close-checkpoint.md.
  */
 public final class CloseRule {
-  /** Bounds both waits after a checkpoint that an outage has delayed. */
+  /** Bounds both waits after a checkpoint that an outage has delayed, or with a long interval. */
   private static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
@@ -56,7 +56,10 @@ public final class CloseRule {
 
   /** Returns the start of a routine checkpoint that is due at {@code dueNanos}. */
   public long computeRoutineStartNanos(long dueNanos, long minIntervalNanos) {
-    long marginNanos = Math.max((long) (DURATIONS_PER_MARGIN * durationNanos), minIntervalNanos);
+    long marginNanos =
+        Math.max(
+            (long) (DURATIONS_PER_MARGIN * durationNanos),
+            Math.min(minIntervalNanos, MAX_DURATION_NANOS));
     return enabled && Math.abs(closeNanos - dueNanos) < marginNanos
         ? closeNanos + marginNanos
         : dueNanos;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,18 @@ final class CloseRuleTest {
             .computeRoutineStartNanos(
                 MILLISECONDS.toNanos(dueMillis), MILLISECONDS.toNanos(intervalMillis));
     assertThat(Math.round(startNanos / 1e6)).isEqualTo(expectedMillis);
+  }
+
+  @Test
+  void limitsTheDeferralForEveryCheckpointInterval() {
+    var random = new Random(1);
+    for (int count = 0; count < 1000; count++) {
+      CloseRule rule = createRule(WINDOWED, false, random.nextInt(1 << random.nextInt(16)));
+      long dueNanos = MILLISECONDS.toNanos(random.nextInt(60_000));
+      long intervalNanos = MILLISECONDS.toNanos(random.nextInt(1 << random.nextInt(21)));
+      assertThat(rule.computeRoutineStartNanos(dueNanos, intervalNanos) - dueNanos)
+          .isBetween(0L, MILLISECONDS.toNanos(6000));
+    }
   }
 
   @Test

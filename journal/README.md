@@ -109,6 +109,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Alerts through the loss of a real zone](real-zones.md)
 - [Five times the load](five-times-the-load.md)
 - [Where the time goes at the full size](full-size.md)
+- [The waits at the full size, before and after](full-size-waits.md)
 - [Nexmark](nexmark.md)
 
 ## Testing

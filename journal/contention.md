@@ -30,7 +30,7 @@ So the load is even, and the close itself gains nothing where processors are fre
 
 **The rounds alone ended late.** The edge's periodic flush is 4.5 s apart at the full size, and an idle task reads such a frame up to a second later.
 Two runs with 400 workers, at 8974c87e and 923f6c3d, had only the first rounds: tasks started 2.7 to 3.6 s before the close instead of 4.5, and the last ended between -0.5 and +0.1 s. In one close, 2 of 2,800 were interrupted.
-The flush and the staggered start have not run on such a cluster for this entry.
+With the flush and the staggered start, [three more runs](full-size-waits.md) ended 1.0 to 1.2 s before the close in seven of nine closes, and at -0.5 and +0.4 s in two first ones.
 
 `benchmarks/grid delay --rate 250000 --cluster '--workers 6 --hosts 2 --worker-memory 1500m --threads 4' --submit '--parallelism 192'` compared 03de320a with the first rounds and the throttle's charge, on 12 cores of a shared machine.
 The output was exact. The runs are in their order, and each measures one or two closes. Delays are in ms.

@@ -13,6 +13,8 @@ A second run, after the fixes that the first had shown, has two closes and the r
 | commit | 5ca0d9ad | 7f0dfaa2 with f690f8fe |
 | machines | 25 of 8 cores for 400 workers and 2,870 tasks, 9 brokers, 108 volume servers of one core. Virtual, with a round trip of 3 ms between zones. | the same; the destroyed one was replaced |
 | stored state | 2.08 TB | the same |
+| cores of the workers and the coordinators, over one window | 19.5 | 17.7 |
+| alert p99, which the restart sets | 8.8 s | 8.5 s |
 | output | exact, in the verified sixteenth of the keys | exact, likewise |
 | most cores that a host withheld from a worker machine; from a broker | 4.9; 2.4 | 1.9; 2.4 |
 

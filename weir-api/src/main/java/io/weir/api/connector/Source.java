@@ -87,16 +87,6 @@ public interface Source<T> {
   }
 
   /**
-   * Returns the largest time of the newest records before {@code startOffsets}, as many as it can
-   * read within seconds, or {@code Long.MIN_VALUE}. Where {@link #fetchMaxSkippedTime} knows no
-   * bound, Weir checks the declared one against it. May block.
-   */
-  default long fetchMaxRecentTime(List<Long> startOffsets, ToLongFunction<? super T> timeFunction)
-      throws IOException {
-    return Long.MIN_VALUE;
-  }
-
-  /**
    * Throws if this worker cannot connect to a server that the source needs. Tasks that are stalled
    * leave a worker on which it keeps failing while it succeeds on another. It must change nothing,
    * and may block for less than 60 s.

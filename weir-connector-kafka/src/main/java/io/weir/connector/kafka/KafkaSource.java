@@ -232,15 +232,6 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
                 latenessMillis));
   }
 
-  @Override
-  public long fetchMaxRecentTime(List<Long> startOffsets, ToLongFunction<? super T> timeFunction)
-      throws IOException {
-    return queryStart(
-        resolver ->
-            resolver.fetchMaxRecentTime(
-                startOffsets, (partition, record) -> decodeTime(partition, record, timeFunction)));
-  }
-
   /**
    * Returns {@link StartResolver#NO_TIME} for a heartbeat, a deletion or a malformed record, and
    * {@link StartResolver#UNKNOWN_TIME} for one that would fail the job.

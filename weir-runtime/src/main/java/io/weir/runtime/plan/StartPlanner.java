@@ -1,7 +1,6 @@
 package io.weir.runtime.plan;
 
 import static io.weir.protocol.job.SourceStart.NOTHING_SKIPPED;
-import static java.util.Objects.requireNonNull;
 
 import io.weir.api.EventTime;
 import io.weir.api.RejectedRecord;
@@ -203,11 +202,9 @@ final class StartPlanner {
         read.source()
             .fetchMaxSkippedTime(
                 offsets, eventTime.timestampFunction(), eventTime.latenessMillis());
-    if (valueTime == Times.END) {
-      valueTime =
-          read.source().fetchMaxRecentTime(offsets, requireNonNull(eventTime.timestampFunction()));
-    }
-    return Math.max(Times.addMillis(logTime, declaredSkew), valueTime);
+    return Math.max(
+        Times.addMillis(logTime, declaredSkew),
+        valueTime == Times.END ? NOTHING_SKIPPED : valueTime);
   }
 
   private boolean acceptsPartialWindows(String sourceId) {

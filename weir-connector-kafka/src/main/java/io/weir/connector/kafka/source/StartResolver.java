@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,9 +42,6 @@ public final class StartResolver {
 
   /** The same for a scan that needs only the headers of the batches. */
   private static final long MAX_SCANNED_BATCH_BYTES = 1L << 30;
-
-  /** A backward scan ends after this time, since each of its ranges can be of any size. */
-  private static final Duration BACKWARD_SCAN_TIMEOUT = Duration.ofSeconds(10);
 
   /** A skipped record this far ahead of the clock would withhold every window until its time. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
@@ -124,55 +120,6 @@ public final class StartResolver {
       time = Math.max(time, Math.min(firstTime, UNKNOWN_TIME - latenessMillis) + latenessMillis);
     }
     return time > Instant.now().plus(MAX_CLOCK_LEAD).toEpochMilli() ? UNKNOWN_TIME : time;
-  }
-
-  /**
-   * Implements {@link io.weir.api.connector.Source#fetchMaxRecentTime}. Kafka reads only forward,
-   * so it scans growing ranges of offsets, newest first, until they have {@link
-   * #MAX_SCANNED_BYTES}. It omits the times that {@link #fetchMaxSkippedTime} reports as unknown.
-   */
-  public long fetchMaxRecentTime(List<Long> offsets, ToLongBiFunction<Integer, Record> timeFunction)
-      throws IOException {
-    long maxValidTime = Instant.now().plus(MAX_CLOCK_LEAD).toEpochMilli();
-    ToLongBiFunction<Integer, Record> validTimeFunction =
-        (partition, record) -> {
-          long time = timeFunction.applyAsLong(partition, record);
-          return time > maxValidTime ? NO_TIME : time;
-        };
-    long deadlineNanos = System.nanoTime() + BACKWARD_SCAN_TIMEOUT.toNanos();
-    BooleanSupplier hasTime = () -> System.nanoTime() - deadlineNanos < 0;
-    var maxTime = new LongAccumulator(Math::max, NO_TIME);
-    var byteCount = new AtomicLong();
-    var endOffsets = new HashMap<Integer, Long>();
-    for (int partition = 0; partition < offsets.size(); partition++) {
-      endOffsets.put(partition, offsets.get(partition));
-    }
-    for (long offsetCount = 16;
-        !endOffsets.isEmpty() && byteCount.get() < MAX_SCANNED_BYTES && hasTime.getAsBoolean();
-        offsetCount *= 4) {
-      var startOffsets = new HashMap<Integer, Long>();
-      for (int partition : endOffsets.keySet()) {
-        startOffsets.put(
-            partition,
-            Math.max(
-                getOffset(logStartOffsets, partition),
-                getOffset(endOffsets, partition) - offsetCount));
-      }
-      scanner.scanBatches(
-          startOffsets,
-          endOffsets,
-          (partition, batch) -> {
-            maxTime.accumulate(findMaxTime(partition, batch, endOffsets, validTimeFunction));
-            // A batch that starts before this range counts in an older one.
-            if (batch.baseOffset() >= getOffset(startOffsets, partition)) {
-              byteCount.addAndGet(batch.sizeInBytes());
-            }
-            return hasTime.getAsBoolean();
-          });
-      endOffsets.putAll(startOffsets);
-      endOffsets.entrySet().removeAll(logStartOffsets.entrySet());
-    }
-    return maxTime.get();
   }
 
   /**

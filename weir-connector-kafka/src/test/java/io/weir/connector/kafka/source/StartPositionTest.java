@@ -18,7 +18,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -220,50 +219,28 @@ final class StartPositionTest {
     String value = "0".repeat(1_000_000);
     try (var producer = kafka.createProducer(Map.of("compression.type", "none"))) {
       for (int index = 0; index < 140; index++) {
-        int time = index == 139 ? 9000 : 7000;
-        var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, value + time));
+        var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, value));
       }
     }
     List<Long> offsets = List.of(0L, 0L, 140L);
 
     assertThat(source.fetchMaxSkippedTime(offsets, time -> time, 0)).isEqualTo(Long.MAX_VALUE);
     assertThat(source.fetchMaxSkippedTime(offsets, null, 0)).isEqualTo(7000);
-    assertThat(source.fetchMaxRecentTime(offsets, time -> time)).isEqualTo(9000);
-  }
-
-  @Test
-  void findsTheLargestRecentTimeAtAnyOffsetAmongInvalidOnes() throws IOException {
-    appendRecords(2, LongStream.range(10_000, 10_400).toArray());
-    for (long offset : List.of(0L, 62L, 63L, 318L, 319L, 382L, 383L, 398L, 399L)) {
-      long aheadTime = 10_000 + offset;
-      ToLongFunction<Long> timeFunction =
-          time -> {
-            if (time == 10_300) {
-              throw new IllegalStateException("injected failure");
-            }
-            return time == aheadTime ? 50_000 : time == 10_200 ? Long.MAX_VALUE - 1 : 0;
-          };
-
-      assertThat(source.fetchMaxRecentTime(List.of(4L, 0L, 399L), timeFunction))
-          .as("offset=%d", offset)
-          .isEqualTo(offset < 399 ? 50_000 : 0);
-    }
   }
 
   /** Without that time, the planner has only the declared skew. */
   @Test
-  @ExpectedFailure(value = "declared-skew-cuts-window", message = "the time of the oldest record")
+  @ExpectedFailure(value = "declared-skew-cuts-window", message = "the latest skipped time")
   void findsATimeThatIsAheadOfTheLogBeyondTheScanLimit() throws IOException {
-    String value = "0".repeat(410_000);
+    String value = "0".repeat(1_000_000);
     try (var producer = kafka.createProducer(Map.of("compression.type", "none"))) {
-      for (int index = 0; index < 340; index++) {
-        int time = index == 0 ? 9000 : 7000;
-        var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, value + time));
+      for (int index = 0; index < 140; index++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, value + 9000));
       }
     }
 
-    assertThat(source.fetchMaxRecentTime(List.of(0L, 0L, 340L), time -> time))
-        .as("the time of the oldest record")
+    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 140L), time -> time, 0))
+        .as("the latest skipped time")
         .isEqualTo(9000);
   }
 

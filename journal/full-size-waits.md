@@ -83,7 +83,7 @@ In the latter, the quickest partition had its million records after 1.2 s and th
 ## Wrong guesses
 
 - The earlier 324 ms and 5.2 to 16 s were taken for Weir's. On these hosts c5f77139 itself needs 95 to 135 ms and 2.6 to 5.8 s, so most of the difference to the new figures is the machines'.
-- The floor was meant as a lower bound. Its run had the worst broker of the day, and was slower than every run of Weir.
+- The floor was meant as a lower bound. Its run had the most starved broker of all runs, and was slower than every run of Weir.
 - A slowed window worker was meant to backpressure the sources. It ran for 1% of 21 s, and their backpressure stayed at 0% in three samples, since they combine readings until a checkpoint.
 - A close in the first seconds of a cold start seemed a new regression. Both builds had one, after 12 and 13 s of load, inside the warm-up: b34e5af0 needed 9.6 s and c5f77139 10.0 s. The watermark was 7 s late, and in the first case one source's machine was 91% busy or withheld.
 - Five concurrent builders of the history do not fit into 32 GB. Four were killed, and their parts were built again elsewhere.

@@ -29,4 +29,20 @@ Only these phases were kept, so the slowest close of a run may be missing. Times
 
 In the median, these closes end 120 ms earlier. With both builds, the publication ends 0.8 to 0.9 s after the checkpoints are written, so the target of 1.2 s remains out of reach.
 
-The storm and Jet were not measured, for lack of time.
+Jet was not measured again.
+
+## The storm
+
+`benchmarks/grid delay --duration 105 --phase-wait 0 --workload gridcheck.workload.measured.AlertBurstLoad`, alternating, with exact output. Delays are in ms. The engine's cores were not recorded.
+
+| commit | alert p50 | p99 | p99.9 | window p99 | input acknowledgment p99 | steal time, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| c5f77139 | 740 | 3,123 | 3,570 | 11,665 | 2,239 | 1,768 |
+| b34e5af0 | 301 | 1,478 | 1,855 | 9,134 | 1,465 | 1,364 |
+| c5f77139 | 37 | 96 | 136 | 2,845 | 30 | 348 |
+| b34e5af0 | 35 | 89 | 114 | 1,789 | 16 | 2 |
+| c5f77139 | 37 | 79 | 118 | 2,232 | 17 | 3 |
+| b34e5af0 | 37 | 119 | 152 | 2,241 | 21 | 3 |
+
+Only the last three runs had a quiet host. Both of b34e5af0 are above the one of c5f77139, so they do not show that the storm is no worse.
+At 8f88e5bb and 0cce3dba, the alert p99 had been 109 and 104 ms with under 30 s of steal time, and 272 and 559 ms with 600 s or more.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -128,6 +129,10 @@ final class LinkRpc implements RaftServerRpc {
   /**
    * Ratis ignores the vote of an empty log, so that one intact replica could never lead two new
    * ones. The voter's witness has checked the candidate, so the reply omits the voter's log end.
+   *
+   * <p>A pre-vote counts once both replicas have reserved the next term, so the term does not rise
+   * while the store is slow or down. The call ends within the minimum election timeout: after that,
+   * Ratis would repeat a forced election without a pre-vote.
    */
   @Override
   public RaftProtos.RequestVoteReplyProto requestVote(RaftProtos.RequestVoteRequestProto request)
@@ -135,12 +140,24 @@ final class LinkRpc implements RaftServerRpc {
     if (request.getPreVote() && !candidacy.admitCandidacy()) {
       throw new IOException("replica=" + calls.getLocalId() + " is starved, and stands later");
     }
-    admitCandidate(request);
-    return RaftProtos.RequestVoteReplyProto.parseFrom(
-            callPeer(request.getServerRequest(), Kind.VOTE, request))
-        .toBuilder()
-        .clearLastEntry()
-        .build();
+    checkCandidate(request);
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PeerCalls.TIMEOUT_MILLIS);
+    if (!request.getPreVote()) {
+      witness.prepareTerm(request.getCandidateTerm());
+    }
+    var reply =
+        RaftProtos.RequestVoteReplyProto.parseFrom(
+            callPeer(request.getServerRequest(), Kind.VOTE, request));
+    if (reply.getServerReply().getSuccess()) {
+      long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+      if (request.getPreVote()) {
+        witness.reserveTerm(request.getCandidateTerm() + 1, remainingMillis);
+      } else {
+        witness.recordTerm(request.getCandidateTerm(), remainingMillis);
+      }
+    }
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   @Override
@@ -238,7 +255,7 @@ final class LinkRpc implements RaftServerRpc {
   }
 
   /** Runs on the candidate and on each voter. */
-  private void admitCandidate(RaftProtos.RequestVoteRequestProto request) throws IOException {
+  private void checkCandidate(RaftProtos.RequestVoteRequestProto request) throws IOException {
     if (!witness.isCovered(toTermIndex(request.getCandidateLastEntry()))) {
       throw new IOException(
           "candidate "
@@ -247,22 +264,28 @@ final class LinkRpc implements RaftServerRpc {
               + calls.getLocalId()
               + " has seen committed");
     }
+  }
+
+  private RaftProtos.RequestVoteReplyProto handleVoteRequest(
+      RaftProtos.RequestVoteRequestProto request) throws IOException {
+    checkCandidate(request);
     if (!request.getPreVote()) {
-      witness.recordTerm(request.getCandidateTerm());
+      witness.recordTerm(request.getCandidateTerm(), PeerCalls.TIMEOUT_MILLIS);
     }
+    RaftProtos.RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
+    if (request.getPreVote() && reply.getServerReply().getSuccess()) {
+      witness.reserveTerm(request.getCandidateTerm() + 1, PeerCalls.TIMEOUT_MILLIS);
+    }
+    return reply;
   }
 
   private MessageLite handleRequest(Kind kind, byte[] body) throws IOException {
     RaftServer local = requireNonNull(server);
     return switch (kind) {
-      case VOTE -> {
-        var request = RaftProtos.RequestVoteRequestProto.parseFrom(body);
-        admitCandidate(request);
-        yield local.requestVote(request);
-      }
+      case VOTE -> handleVoteRequest(RaftProtos.RequestVoteRequestProto.parseFrom(body));
       case APPEND -> {
         var request = RaftProtos.AppendEntriesRequestProto.parseFrom(body);
-        witness.recordTerm(request.getLeaderTerm());
+        witness.recordTerm(request.getLeaderTerm(), PeerCalls.TIMEOUT_MILLIS);
         yield local.appendEntries(request);
       }
       case SNAPSHOT -> {

@@ -126,10 +126,10 @@ final class PeerCalls {
     network.setReceiver(Network.RAFT_PROTOCOL, (_, _) -> {});
   }
 
-  /** Blocks until the reply arrives, for at most a second. */
+  /** Blocks until the reply arrives, for at most a second and one more for each MiB of body. */
   byte[] callPeer(String peerId, Kind kind, byte[] body) throws IOException {
     try {
-      return startCall(peerId, kind, body, TIMEOUT_MILLIS).get();
+      return startCall(peerId, kind, body, TIMEOUT_MILLIS * (1 + (body.length >> 20))).get();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();

@@ -70,6 +70,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private static final long QUERY_TIMEOUT_MILLIS = 200;
 
+  /** How long after its start a replica uses the short timeouts of the first election. */
+  private static final long FAST_START_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final Scheduler scheduler;
   private final ReplicatedState state;
   private final ObjectStore store;
@@ -139,7 +142,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     this.state = state;
     this.store = store;
     String id = network.getLocalAddress().id();
-    witness = new LogWitness(store, id);
+    witness = new LogWitness(scheduler, store, id);
     stateMachine = new LogStateMachine(state, witness.getCurrentTerm());
     calls = new PeerCalls(scheduler, network, replicas);
     var installer = new SnapshotInstaller(directory);
@@ -186,6 +189,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private void startMonitoring(Network network) {
     scheduler.executeBlocking(this::updateWitness);
+    scheduler.scheduleAction(FAST_START_NANOS, this::endFastStart);
     exchangeKeepalives();
     network.addPeerListener(
         new PeerListener() {
@@ -199,6 +203,18 @@ public final class RatisLog implements ReplicatedLog, Closeable {
             }
           }
         });
+  }
+
+  /**
+   * Ratis keeps the first election's timeouts until it has a leader, and also waits no longer for a
+   * vote. It reads them anew for each round.
+   */
+  private void endFastStart() {
+    RaftProperties properties = server.getProperties();
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
+        properties, RaftServerConfigKeys.Rpc.timeoutMax(properties));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
+        properties, RaftServerConfigKeys.Rpc.timeoutMin(properties));
   }
 
   /** Returns all replicas by id. Only the leader's answer is current. */
@@ -471,6 +487,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         properties, SizeInBytes.valueOf(maxEntryBytes));
     // Ratis requires room for an entry's length and checksum.
     RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(maxEntryBytes + 8));
+    // A chunk and its envelope must fit into one message of a link.
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf("1MB"));
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 10_000);

@@ -8,11 +8,18 @@ import io.weir.protocol.net.PeerListener;
 import io.weir.protocol.net.TransportScope;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Delivers messages to the running node of the same id, and drops the others. */
 final class MemoryNetwork implements Network {
+  /** The limit of a real connection. */
+  private static final int MAX_MESSAGE_BYTES = 16 << 20;
+
   private final NodeAddress address;
   private final List<PeerListener> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, MemoryNetwork> nodesById;
@@ -20,6 +27,9 @@ final class MemoryNetwork implements Network {
 
   /** Selects outgoing messages. */
   volatile Predicate<byte[]> dropsMessage = _ -> false;
+
+  /** Returns the delay of an outgoing message. */
+  volatile ToLongFunction<byte[]> delayMillis = _ -> 0;
 
   MemoryNetwork(NodeAddress address, Map<String, MemoryNetwork> nodesById) {
     this.address = address;
@@ -51,9 +61,18 @@ final class MemoryNetwork implements Network {
 
       @Override
       public void sendMessage(byte[] message) {
+        if (message.length > MAX_MESSAGE_BYTES) {
+          throw new IllegalArgumentException(
+              "messageBytes=%d exceeds %d".formatted(message.length, MAX_MESSAGE_BYTES));
+        }
         MemoryNetwork target = nodesById.get(peer.id());
         if (target != null && nodesById.containsKey(address.id()) && !dropsMessage.test(message)) {
-          target.receiver.receiveMessage(address, message);
+          long millis = delayMillis.applyAsLong(message);
+          Executor executor =
+              millis == 0
+                  ? Runnable::run
+                  : CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS);
+          executor.execute(() -> target.receiver.receiveMessage(address, message));
         }
       }
     };

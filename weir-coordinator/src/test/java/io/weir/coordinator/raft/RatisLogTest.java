@@ -9,7 +9,9 @@ import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.concurrent.ThreadScheduler;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobError;
+import io.weir.protocol.job.JobSpec;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
@@ -26,14 +28,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs three Ratis replicas through lost majorities, old disks and empty disks (P5 and P6). */
 class RatisLogTest {
@@ -48,6 +52,7 @@ class RatisLogTest {
   @TempDir Path directory;
   private volatile boolean storeDown;
   private volatile long storeDelayMillis;
+  private volatile ToLongFunction<byte[]> messageDelayMillis = _ -> 0;
   private final MemoryStore store = new MemoryStore(this::checkStoreAccess);
   private final Map<String, MemoryNetwork> networks = new ConcurrentHashMap<>();
   private final Map<String, Replica> replicas = new TreeMap<>();
@@ -188,16 +193,7 @@ class RatisLogTest {
   @Test
   void restoresEmptyFollowerFromSnapshot() throws Exception {
     // Snapshots follow 10,000 entries, and only closed 4 MB segments are purged.
-    var entry = new LogEntry.Fence("x".repeat(500), 1);
-    RatisLog log = replicas.get(waitForLeader()).log();
-    for (int batch = 0; batch < 24; batch++) {
-      CompletableFuture.allOf(
-              LongStream.range(0, 500)
-                  .mapToObj(_ -> log.appendEntry(entry))
-                  .toArray(CompletableFuture<?>[]::new))
-          .exceptionally(_ -> null)
-          .get(30, TimeUnit.SECONDS);
-    }
+    appendFences(24);
     String followerId = listFollowers().getFirst();
     stopReplica(followerId);
     startReplica(followerId, "empty");
@@ -210,16 +206,68 @@ class RatisLogTest {
         .isEqualTo(Fixtures.createRecord(1, 1));
   }
 
-  /** An expected failure, without the annotation of a module that depends on this one. */
   @Test
-  void electsALeaderWithASlowStore() throws Exception {
+  void restoresEmptyFollowerFromSnapshotAboveTheMessageLimit() throws Exception {
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      appendLargeRecord(sequence);
+    }
+    appendFences(3);
+    commitCheckpoint(2);
+    // A replica that stops in order takes a snapshot, and purges its log from 1,024 entries on.
+    stopCluster();
+    startReplica("a", "a");
+    startReplica("b", "b");
+    commitCheckpoint(3);
+
+    startReplica("c", "empty");
+
+    commitCheckpoint(4);
+    assertThat(replicas.get("c").state().listRegions()).hasSize(4);
+  }
+
+  @Test
+  void catchesUpOverALinkThatNeedsMoreThanASecondForOneRequest() throws Exception {
+    String followerId = listFollowers().getFirst();
+    stopReplica(followerId);
+    appendLargeRecord(1);
+    commitCheckpoint(2);
+    messageDelayMillis = message -> message.length / 4096;
+
+    startReplica(followerId, followerId);
+
+    waitUntil(() -> getCommittedId(followerId) == 2);
+    commitCheckpoint(3);
+  }
+
+  @Test
+  void electsTheFirstLeaderWithSlowVotes() throws Exception {
+    stopCluster();
+    messageDelayMillis =
+        message -> PeerCalls.decodeEnvelope(message).kind() == PeerCalls.Kind.VOTE ? 650 : 0;
+
+    startReplica("a", "a");
+    startReplica("b", "b");
+
+    commitCheckpoint(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"800, true", "1700, false"})
+  void electsALeaderWithASlowStore(long delayMillis, boolean reportsEndedProcess) throws Exception {
     String leaderId = waitForLeader();
-    storeDelayMillis = 1100;
+    storeDelayMillis = delayMillis;
     try {
       stopReplica(leaderId);
-      assertThat(waitForLeader()).isNotEqualTo(leaderId);
-    } catch (AssertionError failure) {
-      Assumptions.abort("expected failure of issue=slow-store-prevents-election: " + failure);
+      if (reportsEndedProcess) {
+        networks.values().forEach(network -> network.reportEndedProcess(leaderId));
+      }
+      String successorId = waitForLeader();
+      long term = replicas.get(successorId).log().getLeaderTerm();
+      storeDelayMillis = 0;
+      for (String id : replicas.keySet()) {
+        assertThat(new LogWitness(replicas.get(id).scheduler(), store, id).getCurrentTerm())
+            .isGreaterThanOrEqualTo(term);
+      }
     } finally {
       storeDelayMillis = 0;
     }
@@ -387,6 +435,7 @@ class RatisLogTest {
   private void startReplica(String id, String directoryName) throws IOException {
     var scheduler = new ThreadScheduler(id, 1);
     var network = new MemoryNetwork(new NodeAddress(id, 1, id, Map.of()), networks);
+    network.delayMillis = message -> messageDelayMillis.applyAsLong(message);
     var state = new ReplicatedState();
     replicas.put(
         id,
@@ -439,6 +488,29 @@ class RatisLogTest {
                             .handle((_, failure) -> failure == null)
                             .join())
                 .orElse(false));
+  }
+
+  /** Appends {@code batchCount} batches of 500 entries without an effect. */
+  private void appendFences(int batchCount) throws Exception {
+    var entry = new LogEntry.Fence("x".repeat(500), 1);
+    RatisLog log = replicas.get(waitForLeader()).log();
+    for (int batch = 0; batch < batchCount; batch++) {
+      CompletableFuture.allOf(
+              LongStream.range(0, 500)
+                  .mapToObj(_ -> log.appendEntry(entry))
+                  .toArray(CompletableFuture<?>[]::new))
+          .exceptionally(_ -> null)
+          .get(30, TimeUnit.SECONDS);
+    }
+  }
+
+  private void appendLargeRecord(int sequence) throws Exception {
+    var parameters = Map.of("table", "x".repeat(6 << 20));
+    var spec = new JobSpec("large-" + sequence, sequence, "large", "", parameters, List.of(), 0);
+    Deployment base = Fixtures.createDeployment(1, 2);
+    var deployment = new Deployment(spec, 1, base.plan(), base.placement(), null);
+    appendEntry(
+        new LogEntry.Put(new RegionRecord(1, RegionRecord.State.STOPPED, deployment, List.of())));
   }
 
   /** Waits until the store has a position of {@code id} from after this call began. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -123,13 +124,14 @@ final class StoredFormatTest {
       new ReplicatedState.Region(RECORD, true, COMMITTED_ID);
 
   @TempDir Path directory;
+  @AutoClose private final ThreadScheduler scheduler = new ThreadScheduler("witness", 1);
 
   @Test
   void readsJobRecordSavepointAndWitness() throws IOException {
     var store = new DirectoryStore(FIXTURES.resolve("store"));
     assertThat(new JobStore(store).readRecords(List.of()).records()).containsExactly(RECORD);
     assertThat(Savepoint.readFrom(store)).isEqualTo(SAVEPOINT);
-    var witness = new LogWitness(store, REPLICA.id());
+    var witness = new LogWitness(scheduler, store, REPLICA.id());
     assertThat(witness.getCurrentTerm()).isEqualTo(9);
     assertThat(witness.isCovered(TermIndex.valueOf(8, 99))).isFalse();
     assertThat(witness.isCovered(TermIndex.valueOf(8, 100))).isTrue();
@@ -179,8 +181,8 @@ final class StoredFormatTest {
     var store = new DirectoryStore(Files.createDirectories(target.resolve("store")));
     new JobStore(store).putRecord(RECORD);
     SAVEPOINT.writeTo(store);
-    var witness = new LogWitness(store, REPLICA.id());
-    witness.recordTerm(9);
+    var witness = new LogWitness(scheduler, store, REPLICA.id());
+    witness.recordTerm(9, 10_000);
     witness.recordPosition(TermIndex.valueOf(8, 100));
     Files.write(target.resolve("snapshot"), runReplica(target.resolve("raft"), ENTRIES).toBytes());
     // Without the snapshot that Ratis takes when it closes, the entries are replayed.

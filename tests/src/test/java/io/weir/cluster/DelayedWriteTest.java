@@ -54,7 +54,8 @@ final class DelayedWriteTest {
   private Membership startReplica(String address) throws Exception {
     var membership =
         new Membership(
-            new Membership.Settings("a", REPLICA_IDS, address, "secret", directory),
+            new Membership.Settings(
+                "a", REPLICA_IDS, address, "secret", "secret"::equals, directory),
             () -> false,
             _ -> {});
     var _ = membership.joinCluster(store);

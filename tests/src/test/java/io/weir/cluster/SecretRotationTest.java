@@ -3,7 +3,6 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.network.ClusterSecret;
-import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +17,6 @@ final class SecretRotationTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(value = "single-coordinator-rotation-refused", message = "another secret")
   void rotatesTheSecretOfASingleCoordinatorWithoutADisk() throws IOException {
     try (var cluster = new TestCluster(directory, false)) {
       cluster.startCluster(1, 1, "--coordinators 1");

@@ -135,6 +135,7 @@ public final class CoordinatorCommand {
             options.coordinators.keySet(),
             requireNonNull(options.coordinators.get(options.id)),
             secret.createProof("store"),
+            proof -> secret.verifyProof("store", proof),
             logDirectory);
     var membership = new Membership(settings, peers::isAnyHealthy, Thread::sleep);
     ObjectStore store = ObjectStores.openStore(options.store);

@@ -16,14 +16,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a coordinator belongs to the cluster of its store. It does if its address and
- * secret are the registered ones, so it may lose its disk. It may change those if its data
- * directory names the cluster, or if one of its peers runs. See journal/cluster-identity.md.
- * Blocking.
+ * Decides whether a coordinator belongs to the cluster of its store. It does if its address is the
+ * registered one and it accepts the registered secret, so it may lose its disk. It may change those
+ * if its data directory names the cluster, or if one of its peers runs. See
+ * journal/cluster-identity.md. Blocking.
  */
 public final class Membership {
   /**
@@ -43,12 +44,15 @@ public final class Membership {
    * A coordinator's options.
    *
    * @param secretProof identifies the cluster secret without revealing it
+   * @param acceptsProof is true for the proofs of that secret, and of the one that the coordinator
+   *     also accepts during a rotation
    */
   public record Settings(
       String replicaId,
       Set<String> replicaIds,
       String address,
       String secretProof,
+      Predicate<String> acceptsProof,
       Path logDirectory) {}
 
   private final Settings settings;
@@ -150,7 +154,8 @@ public final class Membership {
     }
     if (!hasLocalIdentity && hasOtherSecret(store)) {
       waitForPeer("its coordinators have another secret");
-    } else if (!hasLocalIdentity && stored.isPresent()) {
+    } else if (!hasLocalIdentity
+        && stored.filter(former -> !former.address().equals(settings.address())).isPresent()) {
       waitForPeer(
           "its coordinator id=%s has address=%s"
               .formatted(settings.replicaId(), stored.get().address()));
@@ -163,7 +168,7 @@ public final class Membership {
   private boolean hasOtherSecret(ObjectStore store) throws IOException {
     for (String replicaId : ReplicaRegistry.listReplicaIds(store)) {
       if (ReplicaRegistry.readRegistration(store, replicaId)
-          .filter(other -> !other.secretProof().equals(settings.secretProof()))
+          .filter(other -> !settings.acceptsProof().test(other.secretProof()))
           .isPresent()) {
         return true;
       }

@@ -42,6 +42,7 @@ class MembershipTest {
   private final List<Membership> running = new ArrayList<>();
   private Set<String> replicaIds = IDS;
   private boolean peerRunning;
+  private String acceptedProof = "";
   private byte[] identity;
 
   @BeforeEach
@@ -148,6 +149,18 @@ class MembershipTest {
     running.removeFirst();
     peerRunning = true;
     assertThat(startReplica("a", "moved", "secret", "empty")).isEqualTo(identity);
+  }
+
+  @Test
+  void acceptsALostDiskDuringARotationOnlyAtTheRegisteredAddress() throws Exception {
+    acceptedProof = "secret";
+    assertThatThrownBy(() -> startReplica("a", "host-a", "rotated", "empty"))
+        .hasMessageContaining("is running");
+    running.clear();
+    assertThatThrownBy(() -> startReplica("a", "moved", "rotated", "empty"))
+        .hasMessageContaining(FOREIGN_STORE);
+
+    assertThat(startReplica("a", "host-a", "rotated", "empty")).isEqualTo(identity);
   }
 
   @Test
@@ -277,7 +290,13 @@ class MembershipTest {
     Path logDirectory = Files.createDirectories(directory.resolve(directoryName));
     var membership =
         new Membership(
-            new Membership.Settings(id, replicaIds, address, secretProof, logDirectory),
+            new Membership.Settings(
+                id,
+                replicaIds,
+                address,
+                secretProof,
+                proof -> proof.equals(secretProof) || proof.equals(acceptedProof),
+                logDirectory),
             () -> peerRunning,
             this::renewRegistrations);
     byte[] bytes = membership.joinCluster(store);

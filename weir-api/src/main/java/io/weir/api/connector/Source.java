@@ -1,10 +1,12 @@
 package io.weir.api.connector;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,18 @@ public interface Source<T> {
       throws IOException {
     return Long.MAX_VALUE;
   }
+
+  /**
+   * Passes the times of the records before {@code startOffsets} to {@code timeConsumer}, as many as
+   * it can read within {@code timeout}, and the newest ones by preference. Weir also withholds the
+   * windows of those that exceed a declared skew. May block.
+   */
+  default void scanSkippedTimes(
+      List<Long> startOffsets,
+      ToLongFunction<? super T> timeFunction,
+      Duration timeout,
+      LongConsumer timeConsumer)
+      throws IOException {}
 
   /**
    * Throws if this worker cannot connect to a server that the source needs. Tasks that are stalled

@@ -29,6 +29,7 @@ import io.weir.connector.kafka.source.TopicFetcher;
 import io.weir.connector.kafka.source.TopicMonitor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
@@ -230,6 +232,29 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
                     ? null
                     : (partition, record) -> decodeTime(partition, record, timeFunction),
                 latenessMillis));
+  }
+
+  /** An outage that outlasts {@code timeout} ends the scan, as a log that is too long does. */
+  @Override
+  public void scanSkippedTimes(
+      List<Long> startOffsets,
+      ToLongFunction<? super T> timeFunction,
+      Duration timeout,
+      LongConsumer timeConsumer) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      try (var client = new BrokerClient(settings)) {
+        new StartResolver(client, topic)
+            .scanSkippedTimes(
+                startOffsets,
+                (partition, record) -> decodeTime(partition, record, timeFunction),
+                deadlineNanos,
+                timeConsumer);
+        return;
+      } catch (IOException | UncheckedIOException _) {
+        LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
+      }
+    }
   }
 
   /**

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param rewound true if a rewind has chosen {@code position}, and not the job's code
  * @param offsets by partition, or empty for the earliest ones
  * @param backlogCount the number of offsets from {@code offsets} to the log's end at the resolution
- * @param maxSkippedTime no record before {@code offsets} has a later timestamp, or {@link
- *     #NOTHING_SKIPPED}
+ * @param maxSkippedTime no record before {@code offsets} has a later timestamp, except in {@code
+ *     outlierTimes}, or {@link #NOTHING_SKIPPED}
+ * @param outlierTimes those of the skipped records that exceed the declared skew. They have an
+ *     entry of their own, which releases up to 0.4.0 ignore.
  * @param exemptIds the windows that later updates have added, which withhold nothing
  */
 public record SourceStart(
@@ -27,14 +29,27 @@ public record SourceStart(
     List<Long> offsets,
     long backlogCount,
     long maxSkippedTime,
+    TimeRanges outlierTimes,
     List<String> exemptIds) {
   public static final long NOTHING_SKIPPED = Long.MIN_VALUE;
 
   private static final String NAME = "start";
+  private static final String OUTLIERS_NAME = "start-outliers";
+
+  /** Returns a start at the earliest offsets, which withholds nothing. */
+  public static SourceStart createEarliestStart(String position, boolean rewound) {
+    return new SourceStart(
+        position, rewound, List.of(), 0, NOTHING_SKIPPED, TimeRanges.EMPTY, List.of());
+  }
 
   public static @Nullable SourceStart readFrom(JobPlan plan, String sourceId) {
     List<String> values = Retention.listValues(plan, sourceId, NAME);
-    return values.isEmpty() ? null : parseValues(values);
+    List<String> outliers = Retention.listValues(plan, sourceId, OUTLIERS_NAME);
+    return values.isEmpty()
+        ? null
+        : parseValues(
+            values,
+            outliers.isEmpty() ? TimeRanges.EMPTY : TimeRanges.parseText(outliers.getFirst()));
   }
 
   /** Returns the offset of a partition that has no stored position. */
@@ -79,13 +94,25 @@ public record SourceStart(
     values.addAll(exemptIds);
     JobPlan.StateSchema entry = Retention.createEntry(NAME, values);
     var states = new ArrayList<>(vertex.states());
-    states.removeIf(state -> Retention.isEntry(state) && state.name().equals(NAME));
+    states.removeIf(
+        state -> Retention.isEntry(state) && List.of(NAME, OUTLIERS_NAME).contains(state.name()));
     states.add(entry);
+    if (!outlierTimes.isEmpty()) {
+      states.add(Retention.createEntry(OUTLIERS_NAME, List.of(outlierTimes.formatText())));
+    }
     return vertex.withStates(states);
   }
 
+  /** A {@code skippedTime} of {@link #NOTHING_SKIPPED} also removes the outliers. */
   public SourceStart withWithholding(long skippedTime, List<String> windowIds) {
-    return new SourceStart(position, rewound, offsets, backlogCount, skippedTime, windowIds);
+    TimeRanges outliers = skippedTime == NOTHING_SKIPPED ? TimeRanges.EMPTY : outlierTimes;
+    return new SourceStart(
+        position, rewound, offsets, backlogCount, skippedTime, outliers, windowIds);
+  }
+
+  /** Returns the times that a skipped record can have. */
+  public TimeRanges computeSkippedTimes() {
+    return TimeRanges.createPrefix(maxSkippedTime).addRanges(outlierTimes);
   }
 
   /** Returns false for the earliest offsets. */
@@ -98,12 +125,12 @@ public record SourceStart(
     return skipsRecords() || offsets.stream().anyMatch(offset -> offset > 0);
   }
 
-  /** Returns one sentence for the user. */
+  /** Returns a description for the user. */
   public String describeStart(String sourceId) {
     if (offsets.isEmpty()) {
       return "source %s reads each partition from its earliest offset".formatted(sourceId);
     }
-    return "source %s starts at %s, %d offsets before the end of its %d partitions%s"
+    return "source %s starts at %s, %d offsets before the end of its %d partitions%s%s"
         .formatted(
             sourceId,
             position.startsWith("offsets:") ? "the given offsets" : position,
@@ -112,7 +139,14 @@ public record SourceStart(
             maxSkippedTime == NOTHING_SKIPPED
                 ? ""
                 : ". Windows that could contain its records up to %s are withheld"
-                    .formatted(Instant.ofEpochMilli(maxSkippedTime)));
+                    .formatted(Instant.ofEpochMilli(maxSkippedTime)),
+            outlierTimes.isEmpty()
+                ? ""
+                : ", and so are those of its skipped records that exceed %s, with times from %s to %s"
+                    .formatted(
+                        RuntimeParameters.MAX_SKEW,
+                        Instant.ofEpochMilli(outlierTimes.ranges().getFirst().minTime()),
+                        Instant.ofEpochMilli(outlierTimes.getMaxTime())));
   }
 
   private static JobPlan.Vertex adoptStart(
@@ -133,7 +167,7 @@ public record SourceStart(
     return vertex;
   }
 
-  private static SourceStart parseValues(List<String> values) {
+  private static SourceStart parseValues(List<String> values, TimeRanges outlierTimes) {
     return new SourceStart(
         values.get(0),
         Boolean.parseBoolean(values.get(1)),
@@ -142,6 +176,7 @@ public record SourceStart(
             : Arrays.stream(values.get(2).split(",", -1)).map(Long::valueOf).toList(),
         Long.parseLong(values.get(3)),
         Long.parseLong(values.get(4)),
+        outlierTimes,
         values.subList(5, values.size()));
   }
 }

@@ -1,7 +1,5 @@
 package io.weir.runtime.plan;
 
-import static io.weir.protocol.job.SourceStart.NOTHING_SKIPPED;
-
 import io.weir.api.Window;
 import io.weir.api.Windows;
 import io.weir.api.function.KeyedContext;
@@ -11,6 +9,7 @@ import io.weir.api.graph.Node;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SourceStart;
+import io.weir.protocol.job.TimeRanges;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * window's function is not called for them, so they change no declared state either.
  */
 public final class IncompleteWindows {
-  private final ToLongFunction<Node> skippedTimeFunction;
+  private final Function<Node, TimeRanges> skippedTimeFunction;
   private final BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction;
 
   /**
@@ -35,11 +35,11 @@ public final class IncompleteWindows {
    */
   private final boolean acceptsSessions;
 
-  private final Map<Integer, Long> missingTimesByNode = new HashMap<>();
+  private final Map<Integer, TimeRanges> missingTimesByNode = new HashMap<>();
 
   private IncompleteWindows(
       BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction,
-      ToLongFunction<Node> skippedTimeFunction,
+      Function<Node, TimeRanges> skippedTimeFunction,
       boolean acceptsSessions) {
     this.acceptsSessions = acceptsSessions;
     this.boundsFunction = boundsFunction;
@@ -52,33 +52,35 @@ public final class IncompleteWindows {
     BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction =
         (window, aligned) ->
             WindowBounds.createBounds(aligned, plan.vertices().get(plan.findVertex(window.name())));
-    long missingTime =
+    TimeRanges inputTimes =
         windows == null
-            ? NOTHING_SKIPPED
+            ? TimeRanges.EMPTY
             : new IncompleteWindows(
                     boundsFunction,
                     source ->
                         SourceStart.readFrom(plan, source.name()) instanceof SourceStart start
                                 && !start.exemptIds().contains(node.name())
-                            ? start.maxSkippedTime()
-                            : NOTHING_SKIPPED,
+                            ? start.computeSkippedTimes()
+                            : TimeRanges.EMPTY,
                     true)
-                .findInputTime(node);
-    if (missingTime == NOTHING_SKIPPED) {
+                .findInputTimes(node);
+    if (inputTimes.isEmpty()) {
       return node.operation();
     }
     // A session could continue one that has a missing record.
-    long lastStart =
+    TimeRanges missingTimes =
         windows instanceof Windows.Session session
-            ? Times.addMillis(missingTime, session.gapMillis() - 1)
-            : missingTime;
+            ? inputTimes.mapBounds(
+                time -> time, time -> Times.addMillis(time, session.gapMillis() - 1))
+            : inputTimes;
     return switch (node.operation()) {
-      case Operation.AggregateWindows<?, ?, ?> aggregate -> guardAggregation(aggregate, lastStart);
-      case Operation.GroupWindows<?, ?, ?, ?> group -> guardCoGroup(group, lastStart);
+      case Operation.AggregateWindows<?, ?, ?> aggregate ->
+          guardAggregation(aggregate, missingTimes);
+      case Operation.GroupWindows<?, ?, ?, ?> group -> guardCoGroup(group, missingTimes);
       case Operation.JoinWindows<?, ?, ?> join ->
           guardJoin(
               join,
-              boundsFunction.apply(node, join.windows()).findLastTimestamp(lastStart),
+              findResultTimes(missingTimes, boundsFunction.apply(node, join.windows())),
               current);
       default -> node.operation();
     };
@@ -104,63 +106,79 @@ public final class IncompleteWindows {
       Node node,
       BiFunction<Node, Windows.Aligned, WindowBounds> boundsFunction,
       ToLongFunction<Node> skippedTimeFunction) {
-    return new IncompleteWindows(boundsFunction, skippedTimeFunction, false).findInputTime(node);
+    return new IncompleteWindows(
+            boundsFunction,
+            source -> TimeRanges.createPrefix(skippedTimeFunction.applyAsLong(source)),
+            false)
+        .findInputTimes(node)
+        .getMaxTime();
   }
 
-  private long findInputTime(Node node) {
-    long time = NOTHING_SKIPPED;
+  private TimeRanges findInputTimes(Node node) {
+    TimeRanges times = TimeRanges.EMPTY;
     for (Input input : node.inputs()) {
       if (!UpstreamSources.isVersionInput(node, input)) {
         Node producer = input.output().node();
-        Long outputTime = missingTimesByNode.get(producer.index());
-        if (outputTime == null) {
-          outputTime = findOutputTime(producer);
-          missingTimesByNode.put(producer.index(), outputTime);
+        TimeRanges outputTimes = missingTimesByNode.get(producer.index());
+        if (outputTimes == null) {
+          outputTimes = findOutputTimes(producer);
+          missingTimesByNode.put(producer.index(), outputTimes);
         }
-        time = Math.max(time, outputTime);
+        times = times.addRanges(outputTimes);
       }
     }
-    return time;
+    return times;
   }
 
-  private long findOutputTime(Node node) {
+  private TimeRanges findOutputTimes(Node node) {
     if (node.operation() instanceof Operation.Read) {
-      return skippedTimeFunction.applyAsLong(node);
+      return skippedTimeFunction.apply(node);
     }
-    long time = findInputTime(node);
-    if (time == NOTHING_SKIPPED || time == Times.END) {
-      return time;
+    TimeRanges times = findInputTimes(node);
+    if (times.isEmpty()) {
+      return times;
     }
     if (node.operation() instanceof Operation.IntervalJoin<?, ?, ?> join) {
-      return Times.addMillis(time, Math.max(0, Math.max(join.upperMillis(), -join.lowerMillis())));
+      long distanceMillis = Math.max(0, Math.max(join.upperMillis(), -join.lowerMillis()));
+      return times.mapBounds(time -> time, time -> Times.addMillis(time, distanceMillis));
     }
     return switch (findWindows(node)) {
-      case null -> time;
-      case Windows.Session _ -> acceptsSessions ? time : Times.END;
-      case Windows.Aligned aligned -> boundsFunction.apply(node, aligned).findLastTimestamp(time);
+      case null -> times;
+      case Windows.Session _ -> acceptsSessions ? times : TimeRanges.createPrefix(Times.END);
+      case Windows.Aligned aligned -> findResultTimes(times, boundsFunction.apply(node, aligned));
     };
   }
 
+  /** Returns a superset of the last milliseconds of the windows that overlap {@code times}. */
+  private static TimeRanges findResultTimes(TimeRanges times, WindowBounds bounds) {
+    return times.mapBounds(
+        time -> time, time -> time == Times.END ? time : bounds.findLastTimestamp(time));
+  }
+
+  private static boolean isComplete(Window window, TimeRanges missingTimes) {
+    return !missingTimes.overlapsRange(window.start(), window.end() - 1);
+  }
+
   private static <K, A, R> Operation guardAggregation(
-      Operation.AggregateWindows<K, A, R> aggregate, long lastStart) {
+      Operation.AggregateWindows<K, A, R> aggregate, TimeRanges missingTimes) {
     Operation.EarlyResults<K, A, R> early = aggregate.early();
     return new Operation.AggregateWindows<>(
         aggregate.windows(),
         aggregate.aggregation(),
-        guardFunction(aggregate.function(), lastStart),
+        guardFunction(aggregate.function(), missingTimes),
         aggregate.states(),
         early == null
             ? null
             : new Operation.EarlyResults<>(
-                early.delayMillis(), guardFunction(early.function(), lastStart)));
+                early.delayMillis(), guardFunction(early.function(), missingTimes)));
   }
 
   private static <K, A, R> WindowFunction<K, A, R> guardFunction(
-      WindowFunction<K, A, R> function, long lastStart) {
+      WindowFunction<K, A, R> function, TimeRanges missingTimes) {
     return new WindowFunction<>() {
       @Override
       public void processWindow(Window window, A accumulator, KeyedContext<K, R> context) {
-        if (window.start() > lastStart) {
+        if (isComplete(window, missingTimes)) {
           function.processWindow(window, accumulator, context);
         }
       }
@@ -178,11 +196,11 @@ public final class IncompleteWindows {
   }
 
   private static <K, T, U, R> Operation guardCoGroup(
-      Operation.GroupWindows<K, T, U, R> group, long lastStart) {
+      Operation.GroupWindows<K, T, U, R> group, TimeRanges missingTimes) {
     return new Operation.GroupWindows<K, T, U, R>(
         group.windows(),
         (window, left, right, context) -> {
-          if (window.start() > lastStart) {
+          if (isComplete(window, missingTimes)) {
             group.function().processWindow(window, left, right, context);
           }
         },
@@ -191,11 +209,11 @@ public final class IncompleteWindows {
 
   /** The timestamp of a result is the last millisecond of its window. */
   private static <T, U, R> Operation guardJoin(
-      Operation.JoinWindows<T, U, R> join, long lastTimestamp, CurrentRecord current) {
+      Operation.JoinWindows<T, U, R> join, TimeRanges resultTimes, CurrentRecord current) {
     return new Operation.JoinWindows<T, U, R>(
         join.windows(),
         (left, right, output) -> {
-          if (current.timestamp > lastTimestamp) {
+          if (!resultTimes.overlapsRange(current.timestamp, current.timestamp)) {
             join.function().joinRecords(left, right, output);
           }
         });

@@ -12,18 +12,24 @@ import io.weir.api.graph.Operation;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SourceStart;
+import io.weir.protocol.job.TimeRanges;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
 import io.weir.runtime.record.Times;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the start of each source that has no position yet, and continues the others. Blocks. */
 final class StartPlanner {
+  /** The sources with a declared skew share it, so that planning stays far below its timeout. */
+  private static final Duration OUTLIER_SCAN_TIMEOUT = Duration.ofSeconds(5);
+
   private final PhysicalGraph graph;
   private final Map<String, String> parameters;
   private final @Nullable JobPlan previous;
@@ -97,8 +103,7 @@ final class StartPlanner {
             "source %s cannot start at %s, since a join needs its versions from the earliest offset and a sink takes its records too: read the versions with a second source"
                 .formatted(sourceId, position.formatText()));
       }
-      return new SourceStart(
-          position.formatText(), false, List.of(), 0, NOTHING_SKIPPED, List.of());
+      return SourceStart.createEarliestStart(position.formatText(), false);
     }
     return resolvePosition(sourceId, read, position, rewinds);
   }
@@ -111,7 +116,7 @@ final class StartPlanner {
       String sourceId, Operation.Read<T> read, StartPosition position) throws IOException {
     SourceStart start = resolvePosition(sourceId, read, StartPosition.earliest(), true);
     if (start.offsets().stream().allMatch(offset -> offset == 0)) {
-      return new SourceStart(position.formatText(), true, List.of(), 0, NOTHING_SKIPPED, List.of());
+      return SourceStart.createEarliestStart(position.formatText(), true);
     }
     if (start.maxSkippedTime() != NOTHING_SKIPPED) {
       jobNodes.stream()
@@ -146,12 +151,15 @@ final class StartPlanner {
           exception);
     }
     List<Long> offsets = ranges.stream().map(OffsetRange::startOffset).toList();
+    long maxSkippedTime =
+        offsets.isEmpty() ? NOTHING_SKIPPED : fetchMaxSkippedTime(sourceId, read, offsets);
     return new SourceStart(
         position.formatText(),
         rewinds,
         offsets,
         ranges.stream().mapToLong(range -> range.endOffset() - range.startOffset()).sum(),
-        offsets.isEmpty() ? NOTHING_SKIPPED : fetchMaxSkippedTime(sourceId, read, offsets),
+        maxSkippedTime,
+        fetchOutlierTimes(sourceId, read, offsets, maxSkippedTime),
         List.of());
   }
 
@@ -191,20 +199,32 @@ final class StartPlanner {
                     sourceId,
                     "any window of operator %s could lack a session that began before the start of source %s: start at the earliest offset"
                         .formatted(window.name(), sourceId)));
-    if (!eventTime.logTimeFromValues()) {
-      return Times.addMillis(logTime, eventTime.maxSkewMillis());
+    return Times.addMillis(
+        logTime,
+        eventTime.logTimeFromValues()
+            ? Objects.requireNonNullElse(declaredSkew, 0L)
+            : eventTime.maxSkewMillis());
+  }
+
+  /** Returns the times of the skipped records that exceed the source's declared skew. */
+  private <T> TimeRanges fetchOutlierTimes(
+      String sourceId, Operation.Read<T> read, List<Long> offsets, long maxSkippedTime)
+      throws IOException {
+    Map<String, Long> declaredSkews =
+        RuntimeParameters.readMillisBySource(parameters, RuntimeParameters.MAX_SKEW);
+    if (maxSkippedTime == NOTHING_SKIPPED
+        || !read.eventTime().logTimeFromValues()
+        || !declaredSkews.containsKey(sourceId)) {
+      return TimeRanges.EMPTY;
     }
-    if (declaredSkew == null) {
-      return logTime;
-    }
-    // The declaration is needed only for the values that are too many to read.
-    long valueTime =
-        read.source()
-            .fetchMaxSkippedTime(
-                offsets, eventTime.timestampFunction(), eventTime.latenessMillis());
-    return Math.max(
-        Times.addMillis(logTime, declaredSkew),
-        valueTime == Times.END ? NOTHING_SKIPPED : valueTime);
+    var outliers = new OutlierTimes(maxSkippedTime);
+    read.source()
+        .scanSkippedTimes(
+            offsets,
+            Objects.requireNonNull(read.eventTime().timestampFunction()),
+            OUTLIER_SCAN_TIMEOUT.dividedBy(declaredSkews.size()),
+            outliers::addTime);
+    return outliers.mergeRanges();
   }
 
   private boolean acceptsPartialWindows(String sourceId) {

@@ -12,14 +12,17 @@ import io.weir.api.connector.SourceRecord;
 import io.weir.api.connector.StartPosition;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that replace a job's source. Offsets count a partition's entries from 0. */
@@ -143,6 +146,20 @@ final class InputLog {
               ? time.toEpochMilli() - 1
               : Long.MIN_VALUE;
         }
+        return listSkippedTimes(startOffsets, timeFunction).reduce(Long.MIN_VALUE, Math::max);
+      }
+
+      @Override
+      public void scanSkippedTimes(
+          List<Long> startOffsets,
+          ToLongFunction<? super T> timeFunction,
+          Duration timeout,
+          LongConsumer timeConsumer) {
+        listSkippedTimes(startOffsets, timeFunction).forEach(timeConsumer);
+      }
+
+      private LongStream listSkippedTimes(
+          List<Long> startOffsets, @Nullable ToLongFunction<? super T> timeFunction) {
         return IntStream.range(0, partitionCount)
             .boxed()
             .flatMap(partition -> getEntries(partition).stream().limit(startOffsets.get(partition)))
@@ -151,8 +168,7 @@ final class InputLog {
                 entry ->
                     timeFunction == null
                         ? entry.logTime()
-                        : timeFunction.applyAsLong(type.cast(requireNonNull(entry.value()))))
-            .reduce(Long.MIN_VALUE, Math::max);
+                        : timeFunction.applyAsLong(type.cast(requireNonNull(entry.value()))));
       }
 
       @Override

@@ -12,10 +12,12 @@ import io.weir.api.Windows;
 import io.weir.api.connector.StartPosition;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,6 +74,42 @@ final class IncompleteWindowsTest {
             .allMatch(result -> result.start() >= START_MILLIS - LATENESS_MILLIS)
             .containsAll(complete.stream().filter(result -> result.start() > 12_000).toList())
             .isNotEmpty();
+      }
+    }
+  }
+
+  /** The last seeds have more distinct misdated times than a plan has ranges. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TWO_WITH_SESSION")
+  void withholdsOnlyTheWindowsOfSkippedRecordsThatExceedTheDeclaredSkew(Shape shape) {
+    Map<String, String> parameters = Map.of("weir.max-skew-ms", "input:70");
+    for (int seed = 0; seed < 4; seed++) {
+      var random = new Random(seed);
+      long misdatedTime = random.nextLong(19_000, 20_000);
+      var misdatedTimes = new ArrayList<>(List.of(misdatedTime, 43_200_000L, Long.MAX_VALUE / 8));
+      IntStream.range(0, seed / 3 * 600).forEach(index -> misdatedTimes.add(50_000L + index));
+      try (var driver = new JobTestDriver(createJob(shape), parameters, Map.of("input", 2))) {
+        misdatedTimes.stream().sorted().forEach(time -> driver.pipeInputAt("input", 1, 9000, time));
+        for (long time = 7000; time < 28_000; time += random.nextInt(200)) {
+          driver.pipeInputAt("input", 0, time, time);
+        }
+        driver.pipeInputAt("input", 0, 40_000, 40_000L);
+        List<Result> complete = readResults(driver);
+
+        driver.rewindJob(START, addDroppedState(shape, parameters));
+        driver.updateJob(createJob(shape), parameters);
+        driver.finishInput();
+
+        List<Result> distant =
+            complete.stream()
+                .filter(result -> result.start() > 12_000 && result.start() < 25_000)
+                .filter(result -> Math.abs(result.start() - misdatedTime) > 2_500)
+                .toList();
+        assertThat(distant).isNotEmpty();
+        assertThat(readResults(driver))
+            .filteredOn(result -> result.start() < 30_000)
+            .isSubsetOf(complete)
+            .containsAll(distant);
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
@@ -64,8 +65,18 @@ public final class LogScanner {
   public void scanBatches(
       Map<Integer, Long> startOffsets, Map<Integer, Long> endOffsets, BatchVisitor visitor)
       throws IOException {
+    scanBatches(startOffsets, endOffsets, () -> true, visitor);
+  }
+
+  /** The same, but sends no further request once {@code continuesScan} is false. */
+  public void scanBatches(
+      Map<Integer, Long> startOffsets,
+      Map<Integer, Long> endOffsets,
+      BooleanSupplier continuesScan,
+      BatchVisitor visitor)
+      throws IOException {
     var offsets = new HashMap<>(startOffsets);
-    while (true) {
+    while (continuesScan.getAsBoolean()) {
       offsets
           .entrySet()
           .removeIf(entry -> entry.getValue() >= requireNonNull(endOffsets.get(entry.getKey())));

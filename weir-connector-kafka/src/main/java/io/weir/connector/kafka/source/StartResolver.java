@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +44,8 @@ public final class StartResolver {
 
   /** The same for a scan that needs only the headers of the batches. */
   private static final long MAX_SCANNED_BATCH_BYTES = 1L << 30;
+
+  private static final long FIRST_RANGE_OFFSET_COUNT = 64;
 
   /** A skipped record this far ahead of the clock would withhold every window until its time. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
@@ -120,6 +124,54 @@ public final class StartResolver {
       time = Math.max(time, Math.min(firstTime, UNKNOWN_TIME - latenessMillis) + latenessMillis);
     }
     return time > Instant.now().plus(MAX_CLOCK_LEAD).toEpochMilli() ? UNKNOWN_TIME : time;
+  }
+
+  /**
+   * Implements {@link io.weir.api.connector.Source#scanSkippedTimes}. Kafka reads only forward, so
+   * it scans growing ranges of offsets, newest first, until {@code deadlineNanos}.
+   */
+  public void scanSkippedTimes(
+      List<Long> offsets,
+      ToLongBiFunction<Integer, Record> timeFunction,
+      long deadlineNanos,
+      LongConsumer timeConsumer)
+      throws IOException {
+    BooleanSupplier isBeforeDeadline = () -> System.nanoTime() - deadlineNanos < 0;
+    var endOffsets = new HashMap<Integer, Long>();
+    for (int partition = 0; partition < offsets.size(); partition++) {
+      endOffsets.put(partition, offsets.get(partition));
+    }
+    for (long offsetCount = FIRST_RANGE_OFFSET_COUNT;
+        !endOffsets.isEmpty() && isBeforeDeadline.getAsBoolean();
+        offsetCount *= 2) {
+      Map<Integer, Long> startOffsets = selectLogStarts(endOffsets.keySet());
+      for (int partition : endOffsets.keySet()) {
+        startOffsets.merge(partition, getOffset(endOffsets, partition) - offsetCount, Math::max);
+      }
+      scanner.scanBatches(
+          startOffsets,
+          endOffsets,
+          isBeforeDeadline,
+          (partition, batch) -> {
+            for (Record record : batch) {
+              if (batch.isControlBatch()
+                  || record.offset() >= getOffset(endOffsets, partition)
+                  || !isBeforeDeadline.getAsBoolean()) {
+                break;
+              }
+              long time =
+                  record.offset() < getOffset(startOffsets, partition)
+                      ? NO_TIME
+                      : timeFunction.applyAsLong(partition, record);
+              if (time != NO_TIME && time != UNKNOWN_TIME) {
+                timeConsumer.accept(time);
+              }
+            }
+            return isBeforeDeadline.getAsBoolean();
+          });
+      endOffsets.putAll(startOffsets);
+      endOffsets.entrySet().removeAll(logStartOffsets.entrySet());
+    }
   }
 
   /**

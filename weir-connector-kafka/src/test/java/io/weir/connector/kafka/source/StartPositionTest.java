@@ -13,11 +13,14 @@ import io.weir.connector.kafka.SharedBroker;
 import io.weir.connector.kafka.TestKafka;
 import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -228,20 +231,71 @@ final class StartPositionTest {
     assertThat(source.fetchMaxSkippedTime(offsets, null, 0)).isEqualTo(7000);
   }
 
+  @Test
+  void scansEachSkippedTimeOnceAmongRecordsThatFailTheDecoder() {
+    appendRecords(2, LongStream.range(10_000, 10_600).toArray());
+    kafka.deleteRecords(topic, 2, 7);
+    ToLongFunction<Long> timeFunction =
+        time -> {
+          if (time == 10_300) {
+            throw new IllegalStateException("injected failure");
+          }
+          return time;
+        };
+
+    var expected = new ArrayList<>(List.of(1000L, 4000L, 2000L));
+    LongStream.range(10_007, 10_590).filter(time -> time != 10_300).forEach(expected::add);
+    assertThat(scanTimes(List.of(3L, 0L, 590L), timeFunction, Duration.ofMinutes(1)))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Decoding all 2,000 records would take 20 s. */
+  @Test
+  void endsTheScanOfALongLogAtItsTimeout() {
+    appendRecords(2, LongStream.range(10_000, 12_000).toArray());
+
+    assertThat(
+            scanTimes(List.of(0L, 0L, 2000L), StartPositionTest::delayTime, Duration.ofSeconds(1)))
+        .hasSizeLessThanOrEqualTo(101)
+        .allMatch(time -> time >= 11_800);
+  }
+
+  @Test
+  void endsTheScanAtItsTimeoutWhileTheDecoderIsUnavailable() {
+    ToLongFunction<Long> timeFunction =
+        _ -> {
+          throw new UncheckedIOException(new IOException("injected outage"));
+        };
+
+    assertThat(scanTimes(List.of(4L, 2L, 0L), timeFunction, Duration.ofMillis(300))).isEmpty();
+  }
+
   /** Without that time, the planner has only the declared skew. */
   @Test
-  @ExpectedFailure(value = "declared-skew-cuts-window", message = "the latest skipped time")
-  void findsATimeThatIsAheadOfTheLogBeyondTheScanLimit() throws IOException {
-    String value = "0".repeat(1_000_000);
-    try (var producer = kafka.createProducer(Map.of("compression.type", "none"))) {
-      for (int index = 0; index < 140; index++) {
-        var _ = producer.send(new ProducerRecord<>(topic, 2, 7000L, null, value + 9000));
-      }
-    }
+  @ExpectedFailure(value = "declared-skew-cuts-window", message = "the time of the oldest record")
+  void findsTheOldestTimeOfALogThatOutlastsTheScan() {
+    appendRecords(2, LongStream.range(10_000, 12_000).toArray());
 
-    assertThat(source.fetchMaxSkippedTime(List.of(0L, 0L, 140L), time -> time, 0))
-        .as("the latest skipped time")
-        .isEqualTo(9000);
+    assertThat(
+            scanTimes(List.of(0L, 0L, 2000L), StartPositionTest::delayTime, Duration.ofMillis(300)))
+        .as("the time of the oldest record")
+        .contains(10_000L);
+  }
+
+  private static long delayTime(long time) {
+    try {
+      Thread.sleep(10);
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException(exception);
+    }
+    return time;
+  }
+
+  private List<Long> scanTimes(
+      List<Long> offsets, ToLongFunction<Long> timeFunction, Duration timeout) {
+    var times = new ArrayList<Long>();
+    source.scanSkippedTimes(offsets, timeFunction, timeout, times::add);
+    return times;
   }
 
   private List<Long> resolveOffsets(String position) throws IOException {

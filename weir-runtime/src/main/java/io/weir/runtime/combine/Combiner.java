@@ -105,15 +105,18 @@ public final class Combiner {
     return repetition.estimateKeyCount() * TYPICAL_ENTRY_BYTES > maxBytes;
   }
 
-  /** Takes the current record's key and accumulator. Returns true if a flush is due. */
-  public boolean addAccumulator(Object key, Object accumulator) {
+  /**
+   * Takes the current record's key and accumulator, which together have {@code heapBytes}. Returns
+   * true if a flush is due.
+   */
+  public boolean addAccumulator(Object key, Object accumulator, long heapBytes) {
     intervalRecordCount++;
     int index = keys.getCount();
     paneStarts[index] = assigner.findPane(record.timestamp);
     origins[index] = record.origin;
     offsets[index] = record.offset;
     accumulators[index] = accumulator;
-    if (!keys.addKey(key)) {
+    if (!keys.addKey(key, heapBytes)) {
       return false;
     }
     mergeBatch();
@@ -216,7 +219,8 @@ public final class Combiner {
     boolean full = isFull();
     int missCount = 0;
     for (int index = 0; index < count; index++) {
-      if (table.isExhausted()) {
+      // Each merge can append a copy of a large accumulator.
+      if (table.isExhausted() || table.getEntries().getPosition() > 2 * maxBytes) {
         drainEntries();
         Arrays.fill(candidateStarts, -1);
       }

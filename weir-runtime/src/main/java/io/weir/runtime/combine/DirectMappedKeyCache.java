@@ -34,6 +34,9 @@ final class DirectMappedKeyCache extends HotKeyCache {
 
   private int usedCount;
 
+  /** The heap of the keys and accumulators. */
+  private long heldBytes;
+
   DirectMappedKeyCache(Setup setup) {
     super(setup);
     keyFunction = setup.keyFunction();
@@ -63,11 +66,17 @@ final class DirectMappedKeyCache extends HotKeyCache {
       // A minimum or maximum rarely changes, which spares the collector's write barrier.
       if (merged != stored) {
         accumulators[index] = merged;
+        heldBytes +=
+            accumulatorSizeEstimator.applyAsLong(merged)
+                - accumulatorSizeEstimator.applyAsLong(stored);
       }
       numbers[base + FIRST_TIMESTAMP] = Math.min(numbers[base + FIRST_TIMESTAMP], timestamp);
       numbers[base + LAST_TIMESTAMP] = Math.max(numbers[base + LAST_TIMESTAMP], timestamp);
     } else {
       replaceEntry(index, hash, key, accumulator, timestamp);
+    }
+    if (heldBytes > maxBytes) {
+      evictEntries();
     }
   }
 
@@ -95,6 +104,7 @@ final class DirectMappedKeyCache extends HotKeyCache {
       evictEntry(index);
     }
     missCount++;
+    heldBytes += estimateEntryBytes(key, accumulator);
     keys[index] = key;
     accumulators[index] = accumulator;
     origins[index] = record.origin;
@@ -106,10 +116,17 @@ final class DirectMappedKeyCache extends HotKeyCache {
     numbers[base + LAST_TIMESTAMP] = timestamp;
   }
 
+  private long estimateEntryBytes(Object key, Object accumulator) {
+    return keySizeEstimator.applyAsLong(key) + accumulatorSizeEstimator.applyAsLong(accumulator);
+  }
+
   private void evictEntry(int index) {
+    Object key = requireNonNull(keys[index]);
+    Object accumulator = requireNonNull(accumulators[index]);
+    heldBytes -= estimateEntryBytes(key, accumulator);
     writeEntry(
-        requireNonNull(keys[index]),
-        requireNonNull(accumulators[index]),
+        key,
+        accumulator,
         numbers[index * FIELD_COUNT + FIRST_TIMESTAMP],
         numbers[index * FIELD_COUNT + LAST_TIMESTAMP],
         origins[index],

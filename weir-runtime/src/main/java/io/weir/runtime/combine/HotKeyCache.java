@@ -7,6 +7,7 @@ import io.weir.api.function.RecordContext;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.codec.HeapSizes;
 import io.weir.runtime.operator.ClassCopies;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.window.PaneAssigner;
@@ -18,11 +19,13 @@ import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Merges the accumulators of recent keys as objects, so that a hit encodes nothing. It turns itself
- * off for a while if hits are rare or entries are large. Its subclasses are templates for {@link
- * ClassCopies}, and have every call of user code for a record.
+ * off for a while if hits are rare or entries are large, and is emptied whenever its objects exceed
+ * {@link Setup#maxBytes}. Its subclasses are templates for {@link ClassCopies}, and have every call
+ * of user code for a record.
  *
  * <p>An entry of one record keeps that record's position for a failure report. A merged entry has
  * none, since any of its records can be the cause.
@@ -49,6 +52,7 @@ public abstract class HotKeyCache implements Consumer<Object> {
   /**
    * What a cache aggregates, and where its entries go.
    *
+   * @param maxBytes the heap of all keys and accumulators
    * @param bypass takes the records while the cache is off
    */
   public record Setup(
@@ -58,6 +62,7 @@ public abstract class HotKeyCache implements Consumer<Object> {
       Aggregation<Object, Object> aggregation,
       Windows windows,
       PaneAssigner assigner,
+      long maxBytes,
       CurrentRecord record,
       Output output,
       Consumer<Object> bypass) {}
@@ -66,6 +71,9 @@ public abstract class HotKeyCache implements Consumer<Object> {
   final BinaryOperator<Object> mergeAccumulators;
   final CurrentRecord record;
   final PaneAssigner assigner;
+  final ToLongFunction<Object> keySizeEstimator;
+  final ToLongFunction<Object> accumulatorSizeEstimator;
+  final long maxBytes;
   private final Output output;
   private final Consumer<Object> bypass;
   private final Setup setup;
@@ -86,6 +94,9 @@ public abstract class HotKeyCache implements Consumer<Object> {
     mergeAccumulators = setup.aggregation().mergeAccumulators();
     record = setup.record();
     assigner = setup.assigner();
+    keySizeEstimator = HeapSizes.getEstimator(setup.keyType());
+    accumulatorSizeEstimator = HeapSizes.getEstimator(setup.aggregation().type());
+    maxBytes = setup.maxBytes();
     output = setup.output();
     bypass = setup.bypass();
     keyCodec = Codecs.forType(setup.keyType());

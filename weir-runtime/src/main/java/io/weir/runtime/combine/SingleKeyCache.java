@@ -37,6 +37,9 @@ final class SingleKeyCache extends HotKeyCache {
     if (isSampleComplete()) {
       finishSample(NoKey.INSTANCE, accumulator);
     }
+    if (accumulatorSizeEstimator.applyAsLong(requireNonNull(stored)) > maxBytes) {
+      evictEntries();
+    }
   }
 
   @Override

@@ -7,4 +7,7 @@ interface AccumulatorWriter {
 
   /** Appends {@code accumulator} to the batch of its key's task, as the current record. */
   void writeAccumulator(Object key, Object accumulator);
+
+  /** Requires {@link WindowEdge#isCombining}. */
+  void combineAccumulator(Object key, Object accumulator);
 }

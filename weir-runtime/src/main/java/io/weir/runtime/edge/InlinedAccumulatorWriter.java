@@ -16,6 +16,7 @@ import io.weir.runtime.record.VersionedCodec;
 import io.weir.state.KeyHash;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * A template for {@link ClassCopies}. Each copy inlines one edge's functions and codecs, so an
@@ -29,6 +30,8 @@ final class InlinedAccumulatorWriter implements AccumulatorWriter {
   private final BiFunction<Object, ByteWriter, ?> keyWriter;
   private final BiFunction<Object, ByteWriter, ?> valueWriter;
   private final VersionedCodec<Object> valueCodec;
+  private final ToLongFunction<Object> keySizeEstimator;
+  private final ToLongFunction<Object> valueSizeEstimator;
   private final ByteWriter keyBytes = new ByteWriter();
 
   InlinedAccumulatorWriter(
@@ -44,6 +47,8 @@ final class InlinedAccumulatorWriter implements AccumulatorWriter {
     keyWriter = Codecs.getWriter(keyType);
     valueWriter = Codecs.getWriter(aggregation.type());
     valueCodec = encoder.getValueCodec();
+    keySizeEstimator = encoder.getKeySizeEstimator();
+    valueSizeEstimator = encoder.getValueSizeEstimator();
   }
 
   @Override
@@ -51,10 +56,18 @@ final class InlinedAccumulatorWriter implements AccumulatorWriter {
     Object key = requireNonNull(keyFunction.apply(value), "key is null");
     // With one call before the branch, the accumulator would escape on both paths.
     if (edge.isCombining()) {
-      edge.combineAccumulator(key, createAccumulator.apply(value, record));
+      combineAccumulator(key, createAccumulator.apply(value, record));
     } else {
       writeAccumulator(key, createAccumulator.apply(value, record));
     }
+  }
+
+  @Override
+  public void combineAccumulator(Object key, Object accumulator) {
+    edge.combineAccumulator(
+        key,
+        accumulator,
+        keySizeEstimator.applyAsLong(key) + valueSizeEstimator.applyAsLong(accumulator));
   }
 
   @Override

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends accumulators to the windows of their keys, combining them where that pays. */
 final class WindowEdge extends OutputEdge {
   private static final long MAX_COMBINER_BYTES = 16 * 1024 * 1024;
+  private static final long MAX_CACHE_BYTES = 2 * 1024 * 1024;
   private static final String SECTION_PREFIX = "combiner-";
   private static final String ZONE_SECTION_PREFIX = "zone-rules-";
   private static final ClassCopies WRITERS =
@@ -135,8 +136,8 @@ final class WindowEdge extends OutputEdge {
   }
 
   /** Requires {@link #isCombining}. */
-  void combineAccumulator(Object key, Object accumulator) {
-    if (requireNonNull(combiner).addAccumulator(key, accumulator)) {
+  void combineAccumulator(Object key, Object accumulator, long heapBytes) {
+    if (requireNonNull(combiner).addAccumulator(key, accumulator, heapBytes)) {
       flushCombiner();
     }
   }
@@ -216,6 +217,7 @@ final class WindowEdge extends OutputEdge {
             aggregation,
             windows,
             createAssigner(setup, windows),
+            Math.min(MAX_CACHE_BYTES, computeCombinerBytes(setup) / 2),
             record,
             output,
             this));
@@ -226,7 +228,7 @@ final class WindowEdge extends OutputEdge {
     long currentTimestamp = record.timestamp;
     record.timestamp = firstTimestamp;
     if (isCombining()) {
-      combineAccumulator(key, accumulator);
+      writer.combineAccumulator(key, accumulator);
     } else {
       writer.writeAccumulator(key, accumulator);
     }

@@ -7,16 +7,18 @@ import io.weir.codec.StringForm;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Packs several keys into {@link KeyWords} and hashes them, in one loop.
  *
- * <p>Large batches overlap more cache misses. The size falls while a batch takes long, as with
- * large records or a slow function, which would otherwise fill the heap or delay markers.
+ * <p>Large batches overlap more cache misses. A batch ends with the record that exceeds {@link
+ * #MAX_HELD_BYTES}. Its size also falls while it takes long, which would otherwise delay markers.
  */
 public final class KeyBatch {
   public static final int MAX_SIZE = 128;
+  private static final long MAX_HELD_BYTES = 64 * 1024;
   private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Codec<Object> codec;
@@ -32,6 +34,7 @@ public final class KeyBatch {
   private int count;
   private int sizeLimit = 1;
   private long startNanos;
+  private long heldBytes;
 
   public KeyBatch(Codec<Object> codec, int capacity, Scheduler scheduler) {
     this.codec = codec;
@@ -48,13 +51,18 @@ public final class KeyBatch {
     return count;
   }
 
-  /** Adds {@code key} at the index {@link #getCount}, and returns true if the batch is full. */
-  public boolean addKey(Object key) {
+  /**
+   * Adds {@code key} at the index {@link #getCount}, and returns true if the batch is full.
+   *
+   * @param heapBytes those of the key, and of what the caller holds for it
+   */
+  public boolean addKey(Object key, long heapBytes) {
     if (count == 0) {
       startNanos = scheduler.getNanoTime();
     }
     keys[count++] = key;
-    return count == sizeLimit;
+    heldBytes += heapBytes;
+    return count == sizeLimit || heldBytes > MAX_HELD_BYTES;
   }
 
   /** Empties the batch after its records have been processed. */
@@ -62,7 +70,9 @@ public final class KeyBatch {
     if (count > 0) {
       boolean slow = scheduler.getNanoTime() - startNanos > MAX_BATCH_NANOS;
       sizeLimit = Math.clamp(slow ? sizeLimit / 4 : 2L * sizeLimit, 1, keys.length);
+      Arrays.fill(keys, 0, count, null);
       count = 0;
+      heldBytes = 0;
     }
   }
 

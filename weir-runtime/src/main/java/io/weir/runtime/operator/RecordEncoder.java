@@ -8,6 +8,7 @@ import io.weir.api.graph.Node;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
+import io.weir.codec.HeapSizes;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.plan.StateCatalog;
@@ -18,6 +19,7 @@ import io.weir.runtime.record.VersionedCodec;
 import io.weir.state.KeyHash;
 import io.weir.state.StateKey;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the records of a keyed input in their binary form. */
@@ -26,6 +28,8 @@ public final class RecordEncoder {
   private final Codec<Object> keyCodec;
   private final VersionedCodec<Object> valueCodec;
   private final boolean immutableTypes;
+  private final Class<?> keyType;
+  private final Class<?> valueType;
   private final CurrentRecord record;
   private final boolean stamped;
   private final ByteWriter keyBytes = new ByteWriter();
@@ -42,9 +46,9 @@ public final class RecordEncoder {
     this.keyFunction = (Function<Object, Object>) inputKey.function();
     this.keyCodec = Codecs.forType(inputKey.type());
     this.valueCodec = createValueCodec(vertex, consumer, input.port());
-    this.immutableTypes =
-        Codecs.isImmutable(inputKey.type())
-            && Codecs.isImmutable(StateCatalog.getInputType(consumer, input.port()));
+    this.valueType = StateCatalog.getInputType(consumer, input.port());
+    this.immutableTypes = Codecs.isImmutable(inputKey.type()) && Codecs.isImmutable(valueType);
+    this.keyType = inputKey.type();
     this.record = record;
     this.stamped = stamped;
   }
@@ -73,6 +77,16 @@ public final class RecordEncoder {
    */
   public KeyBatch createKeyBatch(Scheduler scheduler) {
     return new KeyBatch(keyCodec, immutableTypes ? KeyBatch.MAX_SIZE : 1, scheduler);
+  }
+
+  /** Returns the heap of a key in a {@link #createKeyBatch batch}, or 0 if that holds none. */
+  public ToLongFunction<Object> getKeySizeEstimator() {
+    return immutableTypes ? HeapSizes.getEstimator(keyType) : _ -> 0;
+  }
+
+  /** Like {@link #getKeySizeEstimator}, for a value. */
+  public ToLongFunction<Object> getValueSizeEstimator() {
+    return immutableTypes ? HeapSizes.getEstimator(valueType) : _ -> 0;
   }
 
   /** Returns the key of {@code value}, valid until the next call. */

@@ -39,7 +39,7 @@ final class AccumulatorTableTest {
       var texts = new String[KeyBatch.MAX_SIZE];
       do {
         texts[keys.getCount()] = createKey(random, maxKeyLength);
-      } while (!keys.addKey(texts[keys.getCount()]));
+      } while (!keys.addKey(texts[keys.getCount()], 0));
       long pane = random.nextInt(2);
       int[] hashes =
           Arrays.stream(keys.packKeys())

@@ -47,7 +47,7 @@ final class CombinerTest {
         String key = formatKey(phase / 2 * 4096 + random.nextInt(keyCount));
         String text = random.nextBoolean() ? "" : Character.toString('a' + random.nextInt(26));
         expected.merge(key, text, String::concat);
-        if (combiner.addAccumulator(key, text)) {
+        if (combiner.addAccumulator(key, text, 0)) {
           combiner.flushAccumulators();
         }
         if (random.nextInt(3000) == 0) {
@@ -94,7 +94,7 @@ final class CombinerTest {
 
   private void addRun(Combiner combiner, int firstKey, int keyCount, int recordCount) {
     for (int index = 0; index < recordCount; index++) {
-      if (combiner.addAccumulator(formatKey(firstKey + random.nextInt(keyCount)), "12345678")) {
+      if (combiner.addAccumulator(formatKey(firstKey + random.nextInt(keyCount)), "12345678", 0)) {
         combiner.flushAccumulators();
       }
     }

@@ -12,6 +12,7 @@ import io.weir.runtime.record.CurrentRecord;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
   private final Function<Object, Object> keyFunction;
   private final TemporalJoinFunction<Object, Object, Object> function;
   private final Consumer<Object> next;
+  private final ToLongFunction<Object> keySizeEstimator;
+  private final ToLongFunction<Object> valueSizeEstimator;
   private final KeyBatch keys;
   private final CurrentRecord[] records = new CurrentRecord[KeyBatch.MAX_SIZE];
   private final Object[] values = new Object[KeyBatch.MAX_SIZE];
@@ -39,6 +42,8 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
     this.keys = keys;
     current = join.current;
     keyFunction = encoder.getKeyFunction();
+    keySizeEstimator = encoder.getKeySizeEstimator();
+    valueSizeEstimator = encoder.getValueSizeEstimator();
     function = join.function;
     next = targets.main();
     for (int index = 0; index < records.length; index++) {
@@ -57,7 +62,9 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
       records[index].copyFrom(current);
       times[index] = TemporalJoinOperator.getLookupTime(current);
       values[index] = value;
-      if (keys.addKey(requireNonNull(keyFunction.apply(value), "key is null"))) {
+      Object key = requireNonNull(keyFunction.apply(value), "key is null");
+      if (keys.addKey(
+          key, keySizeEstimator.applyAsLong(key) + valueSizeEstimator.applyAsLong(value))) {
         joinRecords();
       }
     } catch (RuntimeException failure) {
@@ -89,19 +96,26 @@ final class FusedJoinInput extends Emitter implements Consumer<Object>, Runnable
     }
   }
 
+  /** Loads one uncached version at a time, since those of a whole batch could exceed the heap. */
+  @SuppressWarnings("ReferenceEquality") // MISS is a sentinel.
   private void joinRecords() {
     int count = keys.getCount();
     interrupted.copyFrom(current);
-    join.versions.findValues(keys, times, versions);
+    join.versions.findCachedValues(keys, times, versions);
     for (int index = 0; index < count; index++) {
       current.copyFrom(records[index]);
-      if (join.missing.needsCheck(times[index], versions[index])) {
-        join.missing.checkLookup(keys.getKey(index), times[index], versions[index]);
+      Object version = versions[index];
+      if (version == RecentLookups.MISS) {
+        version = join.versions.findValue(keys.getKey(index), times[index]);
       }
-      function.joinRecord(values[index], versions[index], this);
+      if (join.missing.needsCheck(times[index], version)) {
+        join.missing.checkLookup(keys.getKey(index), times[index], version);
+      }
+      function.joinRecord(values[index], version, this);
     }
     current.copyFrom(interrupted);
     Arrays.fill(values, 0, count, null);
+    Arrays.fill(versions, 0, count, null);
     keys.finishBatch();
   }
 }

@@ -65,14 +65,9 @@ final class VersionTable {
     storage.keepsDeletions = keepsDeletions;
   }
 
-  /** Applies {@link #findValue} to each of {@code keys}. */
-  void findValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
+  /** Applies {@link #findValue} to the cached {@code keys}. The others get {@code MISS}. */
+  void findCachedValues(KeyBatch keys, long[] times, @Nullable Object[] results) {
     lookups.findValues(keys, times, results);
-    for (int index = 0; index < keys.getCount(); index++) {
-      if (results[index] == RecentLookups.MISS) {
-        results[index] = findValue(keys.getKey(index), times[index]);
-      }
-    }
   }
 
   /** Returns the value of the key's last version whose log time is at most {@code time}. */

@@ -63,7 +63,7 @@ final class RecentLookupsTest {
   /** Looks {@code key} up alone and in a batch. */
   private @Nullable Object findValue(String key) {
     var results = new Object[1];
-    var _ = batch.addKey(key);
+    var _ = batch.addKey(key, 0);
     lookups.findValues(batch, new long[] {TIME}, results);
     batch.finishBatch();
     assertThat(lookups.findValue(encodeKey(key), TIME)).isSameAs(results[0]);

@@ -2,6 +2,7 @@
 
 - **Found by** independent testing of c5f77139.
 - **Symptom.** `maxBy` over 1,000 records of 400 kB, after one short record, ended workers of `512m`.
-- **Cause.** `HotKeyCache` measures one record in 8,192, and `DirectMappedKeyCache` then keeps 2,048 accumulators of any size.
-- **Open.** No fix has been tried.
-- **Test.** `HeapLimitTest`, an expected failure.
+- **Cause.** `HotKeyCache` measured one record in 8,192, and `DirectMappedKeyCache` then kept 2,048 accumulators of any size. The batches of `Combiner` and `FusedJoinInput` held 128 objects of any size likewise, and the join loaded and kept the versions of a whole batch.
+- **Fix.** `HeapSizes` compiles an estimator for each immutable type, which reads only the lengths of strings and decimals. The cache is emptied above its share of the budget, and a `KeyBatch` ends above 64 KiB. The combiner also checks its table within a batch, and the join loads one uncached version at a time.
+- **Test.** `HeldAccumulatorsTest`, `BroadcastJoinBatchTest`, `HeapSizesTest` and `HeapLimitTest`.
+- **Cost.** One load for each string of a held object. A type without strings or decimals has a constant size.

@@ -73,10 +73,6 @@ final class HeapLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "key-cache-exhausts-heap",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
   void survivesLargeAccumulatorsAfterASmallOne() throws Exception {
     writeRows("input/0.csv", 1000, index -> new Row(index, index, 0, 1, index == 0 ? 10 : 400_000));
     runJob(Shape.LATEST_ITEM, "256m", "");

@@ -18,6 +18,9 @@ public final class BatchFormat {
   static final int COMPRESSION_MASK = 0x07;
   static final int LOG_APPEND_TIME_FLAG = 0x08;
 
+  /** Compaction has replaced the base timestamp by the time at which it may remove tombstones. */
+  static final int DELETE_HORIZON_FLAG = 0x40;
+
   private static final int CHECKSUM = 17;
   private static final int LAST_OFFSET_DELTA = 23;
   private static final int PRODUCER_ID = 43;

@@ -191,7 +191,8 @@ public final class BrokerClient implements AutoCloseable {
 
   /**
    * Returns the metadata of a broker that has just reached the controller. Only the controller
-   * answers the first request, also if it denies the permission.
+   * answers the first request. With KRaft, it also denies the permission. With ZooKeeper, any
+   * broker does that, but the controller is one of the brokers whose metadata a caller can compare.
    */
   public MetadataResponse fetchCurrentMetadata(String topic) throws IOException {
     var _ = fetchClusterId();

@@ -132,12 +132,19 @@ public record FetchedBatches(
     return BatchSignature.ofBatch(parseBatch(batches.get(index)));
   }
 
-  /** Returns the timestamp of the first record in the batch at {@code index}. */
+  /**
+   * Returns the timestamp of the first record in the batch at {@code index}, or {@link
+   * RecordBatch#NO_TIMESTAMP} if the header does not have it.
+   */
   public long getFirstTimestamp(int index) {
     ByteBuffer batch = batches.get(index);
-    boolean logAppendTime =
-        (batch.getShort(BatchFormat.ATTRIBUTES) & BatchFormat.LOG_APPEND_TIME_FLAG) != 0;
-    return batch.getLong(logAppendTime ? BatchFormat.MAX_TIMESTAMP : BatchFormat.BASE_TIMESTAMP);
+    short attributes = batch.getShort(BatchFormat.ATTRIBUTES);
+    if ((attributes & BatchFormat.LOG_APPEND_TIME_FLAG) != 0) {
+      return batch.getLong(BatchFormat.MAX_TIMESTAMP);
+    }
+    return (attributes & BatchFormat.DELETE_HORIZON_FLAG) == 0
+        ? batch.getLong(BatchFormat.BASE_TIMESTAMP)
+        : RecordBatch.NO_TIMESTAMP;
   }
 
   /** Returns the first {@code count} batches, at least one. */

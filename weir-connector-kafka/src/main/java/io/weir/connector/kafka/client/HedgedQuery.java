@@ -8,8 +8,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 
 /** Asks one more broker per interval until one responds, so that a silent one costs no timeout. */
@@ -18,13 +23,49 @@ final class HedgedQuery {
 
   private HedgedQuery() {}
 
-  /** Returns the responses of the first broker that has answered all {@code builders}, in order. */
+  /**
+   * Returns the responses of the first broker that has answered all {@code builders}, in order.
+   * KRaft's brokers forward a request for the controller. With ZooKeeper they refuse it, and name
+   * the controller in their metadata.
+   */
   static List<AbstractResponse> sendToAnyBroker(
       BrokerConnections connections,
       BrokerAddresses addresses,
       AbstractRequest.Builder<?>... builders)
       throws IOException {
-    var candidates = new ArrayDeque<>(addresses.listAddresses());
+    List<AbstractResponse> responses =
+        sendInTurn(connections, addresses, addresses.listAddresses(), _ -> false, builders);
+    if (!isRedirection(responses)) {
+      return responses;
+    }
+    var metadata =
+        (MetadataResponse)
+            sendToAnyBroker(connections, addresses, new MetadataRequest.Builder(List.of(), false))
+                .getFirst();
+    // The metadata may name a former controller.
+    List<InetSocketAddress> brokers =
+        Stream.concat(Stream.ofNullable(metadata.controller()), metadata.brokers().stream())
+            .map(BrokerAddresses::getAddress)
+            .distinct()
+            .toList();
+    return sendInTurn(connections, addresses, brokers, HedgedQuery::isRedirection, builders);
+  }
+
+  private static boolean isRedirection(List<AbstractResponse> responses) {
+    return responses.stream()
+        .anyMatch(response -> response.errorCounts().containsKey(Errors.NOT_CONTROLLER));
+  }
+
+  /** Returns responses that match {@code isRefusal} only if no broker has given others. */
+  private static List<AbstractResponse> sendInTurn(
+      BrokerConnections connections,
+      BrokerAddresses addresses,
+      List<InetSocketAddress> brokers,
+      Predicate<List<AbstractResponse>> isRefusal,
+      AbstractRequest.Builder<?>... builders)
+      throws IOException {
+    var candidates = new ArrayDeque<>(brokers);
+    List<AbstractResponse> refusal = null;
     var started = new LinkedHashMap<InetSocketAddress, List<PendingRequest>>();
     var failures = new ArrayList<Exception>();
     for (long hedgeMillis = 0; !candidates.isEmpty() || !started.isEmpty(); ) {
@@ -39,6 +80,11 @@ final class HedgedQuery {
           var responses = new ArrayList<AbstractResponse>();
           for (PendingRequest request : requireNonNull(started.remove(address))) {
             responses.add(request.getResponse());
+          }
+          if (isRefusal.test(responses)) {
+            refusal = responses;
+            hedgeMillis = 0;
+            continue;
           }
           addresses.reportResponse(address);
           started.values().forEach(requests -> requests.forEach(PendingRequest::cancelRequest));
@@ -55,6 +101,9 @@ final class HedgedQuery {
       } else {
         connections.pollNetwork(candidates.isEmpty() ? INTERVAL_MILLIS : remainingMillis);
       }
+    }
+    if (refusal != null) {
+      return refusal;
     }
     throw MetadataQuery.createUnreachableError(failures);
   }

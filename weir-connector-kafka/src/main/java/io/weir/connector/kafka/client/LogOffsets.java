@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -63,6 +64,28 @@ public final class LogOffsets {
           }
         });
     return offsets;
+  }
+
+  /** Returns the first offset on the leader's disk, or -1 if Kafka predates tiered storage. */
+  public static long fetchLocalStartOffset(BrokerClient client, TopicLayout layout, int partition)
+      throws IOException {
+    var query =
+        new ListOffsetsPartition()
+            .setPartitionIndex(partition)
+            .setCurrentLeaderEpoch(layout.leaderEpochs().get(partition))
+            .setTimestamp(ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP);
+    var request =
+        ListOffsetsRequest.Builder.forConsumer(
+                false, IsolationLevel.READ_UNCOMMITTED, false, true, false, false)
+            .setTargetTimes(
+                List.of(
+                    new ListOffsetsTopic().setName(layout.topic()).setPartitions(List.of(query))));
+    try {
+      return LogRequests.getOffsets(client.sendRequest(layout.leaders().get(partition), request))
+          .getOrDefault(partition, -1L);
+    } catch (UnsupportedVersionException _) {
+      return -1;
+    }
   }
 
   /**

@@ -89,10 +89,12 @@ public final class TopicAdministration {
         client.sendToAnyBroker(
             new ListPartitionReassignmentsRequest.Builder(
                 new ListPartitionReassignmentsRequestData().setTopics(List.of(request))));
-    if (response.data().errorCode() != Errors.CLUSTER_AUTHORIZATION_FAILED.code()) {
-      BrokerClient.checkError(
-          response.data().errorCode(), "list the reassignments of topic " + layout.topic());
+    if (response.data().errorCode() == Errors.CLUSTER_AUTHORIZATION_FAILED.code()) {
+      // A denial repeats the requested partitions, without replicas.
+      return Integer.MAX_VALUE;
     }
+    BrokerClient.checkError(
+        response.data().errorCode(), "list the reassignments of topic " + layout.topic());
     return response.data().topics().stream()
         .flatMap(topic -> topic.partitions().stream())
         .mapToInt(partition -> partition.replicas().size() - partition.removingReplicas().size())

@@ -144,6 +144,10 @@ final class ProgressTopic {
     if (actual.getOrDefault(CLEANUP_POLICY_CONFIG, "").contains(CLEANUP_POLICY_DELETE)) {
       corrections.put(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT);
     }
+    if (output.configuration().isEmpty()) {
+      // Without DescribeConfigs, the output's settings are unknown, and need not be the defaults.
+      return corrections;
+    }
     int minInSyncCount = output.getInt(MIN_IN_SYNC_REPLICAS_CONFIG, 1);
     int actualCount = progress.getInt(MIN_IN_SYNC_REPLICAS_CONFIG, minInSyncCount);
     boolean unwritable = progress.inSyncCount() < Math.min(actualCount, progress.getReplicaCount());

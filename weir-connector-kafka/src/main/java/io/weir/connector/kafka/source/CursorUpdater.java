@@ -49,6 +49,15 @@ final class CursorUpdater {
     validator.checkTopicId(client, layout, cursor);
   }
 
+  /** Takes a response of {@code broker} that lacks the records of the cursor's backlog. */
+  void acceptWithheldBacklog(
+      BrokerClient client, TopicLayout layout, Node broker, PartitionCursor cursor)
+      throws IOException {
+    if (!validator.validateLocalStart(client, layout, cursor)) {
+      throw FetchResponses.createWithheldError(topic, cursor, broker);
+    }
+  }
+
   /** Must precede each fetch from {@code target}. */
   void refreshRetentionIfDue(BrokerClient client, FetchTarget target) {
     if (!readsTombstones && target.route() == Route.DATA) {

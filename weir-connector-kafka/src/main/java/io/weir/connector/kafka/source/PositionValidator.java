@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class PositionValidator {
   private static final int MAX_FETCH_COUNT = 4;
 
+  /** How a broker reports a failed read from remote storage, unless it lacks the segment. */
+  private static final Set<Errors> REMOTE_READ_ERRORS =
+      Set.of(Errors.UNKNOWN_SERVER_ERROR, Errors.REPLICA_NOT_AVAILABLE);
+
   private final String topic;
   private final String group;
 
@@ -128,13 +132,18 @@ public final class PositionValidator {
             "was read in leaderEpoch=%d, and the log diverges at or before offset=%d: it was truncated, as by an unclean leader election"
                 .formatted(cursor.identity.getLeaderEpoch().orElseThrow(), divergingOffset));
       }
-      checkRemovedPredecessor(cursor, range);
+      checkRemovedPredecessor(client, layout, cursor, range);
       return false;
     }
     if (data.errorCode() != Errors.NONE.code()) {
+      if (REMOTE_READ_ERRORS.contains(Errors.forCode(data.errorCode()))
+          && validateLocalStart(client, layout, cursor)) {
+        return false;
+      }
       BrokerClient.checkError(
           data.errorCode(),
-          "read topic=" + topic + " partition=" + cursor.partition + " offset=" + cursor.offset);
+          "read topic=%s partition=%d offset=%d"
+              .formatted(topic, cursor.partition, cursor.getFetchOffset()));
     }
     if (cursor.validation == PartitionCursor.Validation.PENDING) {
       checkPredecessor(client, layout, cursor, data);
@@ -145,10 +154,44 @@ public final class PositionValidator {
     return true;
   }
 
+  /**
+   * Validates a position at the start of the leader's local log after a fetch has failed to return
+   * the remote batch before it. As after a compaction of that batch, the consumer group's offset
+   * must show that the log was not restored from a backup. Returns true to fetch at the position.
+   */
+  boolean validateLocalStart(BrokerClient client, TopicLayout layout, PartitionCursor cursor)
+      throws IOException {
+    if (cursor.getFetchOffset() >= cursor.offset
+        || cursor.validation == PartitionCursor.Validation.DONE
+        || LogOffsets.fetchLocalStartOffset(client, layout, cursor.partition) != cursor.offset
+        || (cursor.identity.lastBatch() != null
+            && fetchGroupOffset(client, cursor) < cursor.offset)) {
+      return false;
+    }
+    cursor.validation = PartitionCursor.Validation.DONE;
+    return true;
+  }
+
+  private long fetchGroupOffset(BrokerClient client, PartitionCursor cursor) throws IOException {
+    return OffsetCommitter.fetchCommittedOffset(
+        client,
+        getReaderGroup(cursor),
+        new TopicPartition(topic, cursor.partition),
+        cursor.identity.group() != null);
+  }
+
+  private String getReaderGroup(PartitionCursor cursor) {
+    return Objects.requireNonNullElse(cursor.identity.group(), group);
+  }
+
   /** A position at the start of the log is valid, although no batch precedes it. */
-  private void checkRemovedPredecessor(PartitionCursor cursor, OffsetRange range)
+  private void checkRemovedPredecessor(
+      BrokerClient client, TopicLayout layout, PartitionCursor cursor, OffsetRange range)
       throws IOException {
     if (range.startOffset() <= cursor.getFetchOffset() && cursor.offset <= range.endOffset()) {
+      if (validateLocalStart(client, layout, cursor)) {
+        return;
+      }
       throw new IOException(
           "a follower or the remote storage lacks offset=%d of topic=%s partition=%d, which the log has"
               .formatted(cursor.getFetchOffset(), topic, cursor.partition));
@@ -242,12 +285,9 @@ public final class PositionValidator {
       BrokerClient client, TopicLayout layout, PartitionCursor cursor) throws IOException {
     Node leader = layout.leaders().get(cursor.partition);
     var partition = new TopicPartition(topic, cursor.partition);
-    String storedGroup = cursor.identity.group();
-    String readerGroup = Objects.requireNonNullElse(storedGroup, group);
     long startOffset =
         LogRequests.fetchOffset(client, leader, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    long committedOffset =
-        OffsetCommitter.fetchCommittedOffset(client, readerGroup, partition, storedGroup != null);
+    long committedOffset = fetchGroupOffset(client, cursor);
     long unverifiedOffset = Math.max(startOffset, committedOffset);
     if (unverifiedOffset >= cursor.offset
         || (committedOffset > 0
@@ -267,7 +307,7 @@ public final class PositionValidator {
           Math.max(unverifiedOffset, batch.baseOffset()),
           "cannot be verified: compaction has removed the batch before it, and group=%s has %s, so the batch at offset=%d may be unread. Unless Kafka was restored from a backup, the log is intact, and accept-log skips none of its records"
               .formatted(
-                  readerGroup,
+                  getReaderGroup(cursor),
                   committedOffset < 0 ? "no offset" : "only offset=" + committedOffset,
                   batch.baseOffset()));
     }

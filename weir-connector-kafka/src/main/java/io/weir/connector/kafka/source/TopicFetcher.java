@@ -468,7 +468,8 @@ public final class TopicFetcher {
       long startNanos = System.nanoTime();
       try {
         if (cursor.equals(withheld) && cursor.acceptWithheldRecords(data)) {
-          throw FetchResponses.createWithheldError(topic, cursor, broker);
+          updater.acceptWithheldBacklog(client, layout, broker, cursor);
+          continue;
         }
         FetchedBatches fetched = updater.acceptData(client, layout, broker, cursor, data);
         if (fetched != null) {

@@ -22,6 +22,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -225,6 +226,24 @@ final class LinkRpc implements RaftServerRpc {
         .build();
   }
 
+  /**
+   * Ratis takes a request without a previous entry to follow index 0 instead of -1. So it would
+   * commit the follower's entry after those of the request, which may be a former leader's.
+   */
+  private static RaftProtos.AppendEntriesRequestProto limitCommitIndex(
+      RaftProtos.AppendEntriesRequestProto request) {
+    if (request.hasPreviousLog()) {
+      return request;
+    }
+    long lastIndex =
+        request.getEntriesCount() == 0
+            ? RaftLog.INVALID_LOG_INDEX
+            : request.getEntriesList().getLast().getIndex();
+    return request.toBuilder()
+        .setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex))
+        .build();
+  }
+
   private static long parseTerm(byte[] reply) {
     try {
       return RaftProtos.TermIndexProto.parseFrom(reply).getTerm();
@@ -286,7 +305,7 @@ final class LinkRpc implements RaftServerRpc {
       case APPEND -> {
         var request = RaftProtos.AppendEntriesRequestProto.parseFrom(body);
         witness.recordTerm(request.getLeaderTerm(), PeerCalls.TIMEOUT_MILLIS);
-        yield local.appendEntries(request);
+        yield local.appendEntries(limitCommitIndex(request));
       }
       case SNAPSHOT -> {
         var request = RaftProtos.InstallSnapshotRequestProto.parseFrom(body);

@@ -24,6 +24,7 @@ import java.util.function.Function;
 final class ScriptedCluster {
   final EventQueue queue = new EventQueue(1);
   final Map<String, SimulatedNode> nodes = new TreeMap<>();
+  final Map<String, ReplicatedState> states = new TreeMap<>();
   final List<ScriptedWorker> workers = new ArrayList<>();
   final SimulatedStore store = new SimulatedStore(queue, new CommitHistory(queue));
   final SimulatedRaft raft =
@@ -137,6 +138,7 @@ final class ScriptedCluster {
   private void startCoordinator(String id) {
     SimulatedNode node = createNode(id);
     var state = new ReplicatedState();
+    states.put(id, state);
     coordinators.put(
         id,
         new Coordinator(

@@ -83,7 +83,7 @@ public final class LeaderControl implements ClusterControl {
 
   @Override
   public JobView getJob(String nameOrId) {
-    return queryLeader(leader -> leader.getJob(nameOrId));
+    return callLeader(leader -> leader.readJob(nameOrId));
   }
 
   @Override

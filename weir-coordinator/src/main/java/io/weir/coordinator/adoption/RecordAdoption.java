@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,9 +73,14 @@ public final class RecordAdoption {
     period.continueAfter(
         period.confirmPeriod().thenCompose(_ -> period.callStore(() -> store.readRecords(known))),
         stored -> {
+          Map<String, List<RegionRecord>> loggedByJobId =
+              state.listRegions().stream()
+                  .map(ReplicatedState.Region::record)
+                  .collect(
+                      Collectors.groupingBy(record -> record.deployment().job().getSubmissionId()));
           List<CompletableFuture<List<Adopted>>> adoptions =
               RegionRecord.groupByJob(stored.records()).stream()
-                  .map(regions -> adoptJob(regions, stored.errorsById()))
+                  .map(regions -> adoptJob(regions, loggedByJobId, stored.errorsById()))
                   .toList();
           period.continueAfter(
               CompletableFuture.allOf(adoptions.toArray(CompletableFuture<?>[]::new)),
@@ -139,14 +145,12 @@ public final class RecordAdoption {
 
   /** The result is empty if the job's error has been added to {@code errorsById}. */
   private CompletableFuture<List<Adopted>> adoptJob(
-      List<RegionRecord> stored, Map<String, String> errorsById) {
+      List<RegionRecord> stored,
+      Map<String, List<RegionRecord>> loggedByJobId,
+      Map<String, String> errorsById) {
     // The log is ahead of a store from a backup, and would ignore a lower version.
     String submissionId = stored.getFirst().deployment().job().getSubmissionId();
-    List<RegionRecord> logged =
-        state.listRegions().stream()
-            .map(ReplicatedState.Region::record)
-            .filter(record -> record.deployment().job().getSubmissionId().equals(submissionId))
-            .toList();
+    List<RegionRecord> logged = loggedByJobId.getOrDefault(submissionId, List.of());
     long version =
         Math.max(RegionRecord.findMaxVersion(stored), RegionRecord.findMaxVersion(logged)) + 1;
     boolean active = stored.stream().anyMatch(RegionRecord::isActive);

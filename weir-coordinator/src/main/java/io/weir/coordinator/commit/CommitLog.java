@@ -1,7 +1,5 @@
 package io.weir.coordinator.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.RegionHistory;
@@ -40,13 +38,16 @@ public final class CommitLog {
     this.reported = reported;
   }
 
+  /** Returns 0 for an archived region, whose last checkpoint is the base of its record. */
   public long getCommittedId(String regionId) {
-    return getRegion(regionId).committedCheckpointId();
+    ReplicatedState.Region region = state.getRegion(regionId);
+    return region == null ? 0 : region.committedCheckpointId();
   }
 
   /** Returns true if the attempt of the region's record can commit no further checkpoint. */
   public boolean isFenced(String regionId) {
-    return getRegion(regionId).fenced();
+    ReplicatedState.Region region = state.getRegion(regionId);
+    return region == null || region.fenced();
   }
 
   /** Returns the checkpoint id for a region's status. */
@@ -134,9 +135,5 @@ public final class CommitLog {
         };
     period.continueAfter(
         period.appendEntry(entry), _ -> period.scheduleAction(ENTRY_INTERVAL_NANOS, next));
-  }
-
-  private ReplicatedState.Region getRegion(String regionId) {
-    return requireNonNull(state.getRegion(regionId));
   }
 }

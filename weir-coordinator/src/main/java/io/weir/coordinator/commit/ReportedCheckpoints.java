@@ -53,6 +53,10 @@ public final class ReportedCheckpoints {
             .thenAcceptAsync(id -> getRegion(regionId).recordedId = id, period);
   }
 
+  public void removeRegion(String regionId) {
+    regionsById.remove(regionId);
+  }
+
   void handleCommit(Deployment deployment, long committedId) {
     if (CheckpointLogs.isUsed(deployment)) {
       getRegion(deployment.job().id()).committedId = committedId;

@@ -81,12 +81,32 @@ public final class JobSupervisor implements ParentJob {
   }
 
   void addRegion(RegionRecord record, long durableCheckpointId) {
+    createRegion(record, durableCheckpointId);
+    if (!record.isActive()) {
+      scheduleDeletion(record);
+    }
+  }
+
+  void createRegion(RegionRecord record, long durableCheckpointId) {
     records.putIfAbsent(record.getRegionId(), record);
     supervisors.put(
         record.getRegionId(), regionFactory.createRegion(this, record, durableCheckpointId));
-    if (!record.isActive()) {
-      cleaner.scheduleDeletion(record, false, this::hasActiveRegion);
-    }
+  }
+
+  /** Repeats the deletion of the state of a region that has {@code ended} earlier. */
+  void scheduleDeletion(RegionRecord ended) {
+    cleaner.scheduleDeletion(ended, false, this::hasActiveRegion);
+  }
+
+  /** Returns true once the final records of all regions are in effect. */
+  boolean hasEnded() {
+    return listRecords().stream().noneMatch(RegionRecord::isActive)
+        && records.values().stream().noneMatch(RegionRecord::isActive);
+  }
+
+  /** Returns the records in effect, with those of the removed regions. */
+  List<RegionRecord> listRecords() {
+    return supervisors.values().stream().map(RegionSupervisor::getRecord).toList();
   }
 
   public RegionSupervisor getMainRegion() {

@@ -8,7 +8,7 @@ import io.weir.protocol.job.JobSpec;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -54,27 +54,27 @@ public final class JobTable {
 
   /** Returns the region with this {@link JobSpec#id}, or null. */
   public @Nullable RegionSupervisor findRegion(String regionId) {
-    JobSupervisor job = jobsById.get(regionId);
-    return job != null
-        ? job.getMainRegion()
-        : listJobs().stream()
-            .map(other -> other.findRegion(regionId))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    JobSupervisor job = jobsById.get(parseJobId(regionId));
+    return job == null ? null : job.findRegion(regionId);
   }
 
-  /** Returns the job with this id, or else the active or latest one with this name. */
-  public JobSupervisor findJob(String nameOrId) {
+  /**
+   * Returns the job with this id, or else the active or latest one with this name. Without one,
+   * {@link ArchivedJobs} may have it.
+   */
+  public Optional<JobSupervisor> findJob(String nameOrId) {
     JobSupervisor identified = jobsById.get(nameOrId);
     if (identified != null) {
-      return identified;
+      return Optional.of(identified);
     }
     checkUsable(nameOrId);
     return listJobs().stream()
         .filter(job -> job.getName().equals(nameOrId))
-        .reduce((earlier, later) -> isActive(earlier) && !isActive(later) ? earlier : later)
-        .orElseThrow(() -> new RefusalException("there is no job " + nameOrId));
+        .reduce((earlier, later) -> isActive(earlier) && !isActive(later) ? earlier : later);
+  }
+
+  void removeJob(JobSupervisor job) {
+    jobsById.remove(job.getSpec().getSubmissionId());
   }
 
   public boolean hasActiveJob(String name) {
@@ -112,6 +112,14 @@ public final class JobTable {
 
   public static String createJobId(String name, long sequence) {
     return name + "-" + sequence;
+  }
+
+  /** See {@link JobSpec#createRegionId}. A job's own id ends in a hyphen and its sequence. */
+  static String parseJobId(String regionId) {
+    int attemptIndex = regionId.lastIndexOf('.');
+    return attemptIndex > regionId.lastIndexOf('-')
+        ? regionId.substring(0, Math.max(0, regionId.lastIndexOf('.', attemptIndex - 1)))
+        : regionId;
   }
 
   public static long parseSequence(String jobId) {

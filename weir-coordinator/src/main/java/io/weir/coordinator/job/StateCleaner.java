@@ -6,6 +6,7 @@ import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.CheckpointLogs;
 import io.weir.protocol.job.Deployment;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -19,6 +20,9 @@ public final class StateCleaner {
 
   private final LeadershipPeriod period;
   private final JobStore store;
+
+  /** A new leader repeats the deletions of all ended regions, one at a time. */
+  private CompletableFuture<?> lastRepetition = CompletableFuture.completedFuture(null);
 
   public StateCleaner(LeadershipPeriod period, JobStore store) {
     this.period = period;
@@ -46,10 +50,19 @@ public final class StateCleaner {
             scheduleDeletion(ended, includeLog, hasActiveRegion);
             return;
           }
-          var _ = period.runInStore(() -> store.deleteState(ended.getRegionId()));
           if (includeLog) {
+            var _ = deleteState(ended);
             new LogRecovery(period, store, ended.deployment()).deleteLog();
+          } else {
+            lastRepetition = lastRepetition.thenComposeAsync(_ -> deleteState(ended), period);
           }
         });
+  }
+
+  /** The result does not fail. */
+  private CompletableFuture<?> deleteState(RegionRecord ended) {
+    return period
+        .runInStore(() -> store.deleteState(ended.getRegionId()))
+        .handle((_, failure) -> failure == null);
   }
 }

@@ -3,6 +3,8 @@ package io.weir.coordinator.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.store.ObjectStore;
+import io.weir.coordinator.job.ArchivedJobs;
+import io.weir.coordinator.job.JobSupervisor;
 import io.weir.coordinator.job.JobTable;
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.period.RecordWriter;
@@ -33,17 +35,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Starts new jobs, with empty state or from a savepoint. Results complete in the mailbox. */
 final class JobLauncher {
-  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
-
   private final LeadershipPeriod period;
   private final JobStore store;
   private final RecordWriter writer;
@@ -51,6 +51,7 @@ final class JobLauncher {
   private final JobPlanning planning;
   private final Savepoints savepoints;
   private final JobTable jobs;
+  private final ArchivedJobs archivedJobs;
   private final Set<String> reservedNames = new HashSet<>();
 
   /** The jobs whose first record is being written, which can outlast their submission. */
@@ -63,7 +64,8 @@ final class JobLauncher {
       RecordBuilder builder,
       JobPlanning planning,
       Savepoints savepoints,
-      JobTable jobs) {
+      JobTable jobs,
+      ArchivedJobs archivedJobs) {
     this.period = period;
     this.store = store;
     this.writer = writer;
@@ -71,6 +73,7 @@ final class JobLauncher {
     this.planning = planning;
     this.savepoints = savepoints;
     this.jobs = jobs;
+    this.archivedJobs = archivedJobs;
   }
 
   CompletableFuture<PlannedJob> submitJob(JobSpec request) {
@@ -95,7 +98,10 @@ final class JobLauncher {
         () ->
             savepoints
                 .readSavepoint(source)
-                .thenCompose(regions -> describeSavepoint(regions, previousCode))
+                .thenCompose(
+                    regions ->
+                        findSavedJob(regions)
+                            .thenCompose(job -> describeSavepoint(regions, job, previousCode)))
                 .thenCompose(regions -> startFromSavepoint(request, source, regions, linkPrefix)));
   }
 
@@ -109,14 +115,16 @@ final class JobLauncher {
 
   /** Adds what a savepoint of an earlier release lacks, from the code that wrote it. */
   private CompletableFuture<Map<String, Savepoint>> describeSavepoint(
-      Map<String, Savepoint> regions, @Nullable PreviousCode previousCode) {
+      Map<String, Savepoint> regions,
+      Optional<JobSupervisor> savedJob,
+      @Nullable PreviousCode previousCode) {
     var described = new TreeMap<String, Savepoint>();
     var descriptions = new ArrayList<CompletableFuture<?>>();
     regions.forEach(
         (name, region) -> {
           JobSpec writer =
               previousCode == null
-                  ? findWriter(name, region)
+                  ? savedJob.map(job -> findWriter(job, name, region)).orElse(null)
                   : previousCode.applyTo(createEmptySpec(name, region));
           descriptions.add(
               planning
@@ -127,13 +135,19 @@ final class JobLauncher {
         .thenApply(_ -> described);
   }
 
+  /** The result is the job of a savepoint, if this cluster has run it. */
+  private CompletableFuture<Optional<JobSupervisor>> findSavedJob(Map<String, Savepoint> regions) {
+    Savepoint main = requireNonNull(regions.get(RegionRole.MAIN.name()));
+    String jobId = JobTable.createJobId(main.jobName(), main.jobSequence());
+    return jobs.findRegion(jobId) == null
+        ? archivedJobs.readJob(jobId)
+        : CompletableFuture.completedFuture(jobs.findJob(jobId));
+  }
+
   /** Returns the spec of the savepoint's job, if no request can have replaced it since. */
-  private @Nullable JobSpec findWriter(String regionName, Savepoint saved) {
-    String jobId = JobTable.createJobId(saved.jobName(), saved.jobSequence());
-    if (jobs.findRegion(jobId) == null) {
-      return null;
-    }
-    return jobs.findJob(jobId).listRegions().stream()
+  private static @Nullable JobSpec findWriter(
+      JobSupervisor job, String regionName, Savepoint saved) {
+    return job.listRegions().stream()
         .map(region -> region.getRecord().deployment())
         .filter(
             deployment ->
@@ -259,8 +273,9 @@ final class JobLauncher {
 
   private CompletableFuture<PlannedJob> reserveName(
       String name, Supplier<CompletableFuture<PlannedJob>> submission) {
-    if (!NAME_PATTERN.matcher(name).matches()) {
-      throw new RefusalException("job name=\"" + name + "\" does not match " + NAME_PATTERN);
+    if (!JobStore.NAME_PATTERN.matcher(name).matches()) {
+      throw new RefusalException(
+          "job name=\"" + name + "\" does not match " + JobStore.NAME_PATTERN);
     }
     jobs.checkName(name);
     if (jobs.hasActiveJob(name) || unwrittenNames.contains(name) || !reservedNames.add(name)) {

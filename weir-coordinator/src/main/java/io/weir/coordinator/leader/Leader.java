@@ -11,7 +11,9 @@ import io.weir.coordinator.health.StoreProber;
 import io.weir.coordinator.health.WorkerDraining;
 import io.weir.coordinator.health.WorkerLinks;
 import io.weir.coordinator.health.WorkerTable;
+import io.weir.coordinator.job.ArchivedJobs;
 import io.weir.coordinator.job.CutPolicy;
+import io.weir.coordinator.job.JobArchiver;
 import io.weir.coordinator.job.JobRepairs;
 import io.weir.coordinator.job.JobSupervisor;
 import io.weir.coordinator.job.JobTable;
@@ -28,6 +30,7 @@ import io.weir.coordinator.region.RegionSupervisor;
 import io.weir.coordinator.savepoint.Savepoints;
 import io.weir.coordinator.state.ClusterFormat;
 import io.weir.coordinator.state.JobStore;
+import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.coordinator.state.ReplicatedState;
 import io.weir.coordinator.state.StoredJobs;
@@ -53,6 +56,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +81,8 @@ public final class Leader {
   private final StoreProber prober;
   private final LargeWriteProber largeWriteProber;
   private final JobTable jobs;
+  private final ArchivedJobs archivedJobs;
+  private final JobArchiver archiver;
   private final JobLauncher launcher;
   private final ReleaseUpgrade releaseUpgrade;
   private final ParallelismPolicy parallelismPolicy;
@@ -111,16 +118,22 @@ public final class Leader {
 
     var writer = new RecordWriter(period, store);
     var cleaner = new StateCleaner(period, store);
-    jobs = new JobTable(period, () -> new JobSupervisor(period, writer, cleaner, regionFactory));
+    Supplier<JobSupervisor> jobFactory =
+        () -> new JobSupervisor(period, writer, cleaner, regionFactory);
+    jobs = new JobTable(period, jobFactory);
+    archivedJobs = new ArchivedJobs(period, store, jobFactory);
+    archiver = new JobArchiver(period, store, jobs, reported::removeRegion);
     updates = new UpdateFactory(period, store, builder, planning);
     savepoints = new Savepoints(period, store, planning);
-    launcher = new JobLauncher(period, store, writer, builder, planning, savepoints, jobs);
+    launcher =
+        new JobLauncher(period, store, writer, builder, planning, savepoints, jobs, archivedJobs);
     releaseUpgrade = new ReleaseUpgrade(workers, updates, planning);
     parallelismPolicy = new ParallelismPolicy(workers, updates, planning);
     crashPolicy = new CrashPolicy(workers, updates, jobs);
     new RecordAdoption(period, state, store, writer, reported).adoptRecords(this::startLeading);
   }
 
+  /** Omits the archived jobs. */
   public List<JobView> listJobs() {
     return jobs.listJobs().stream().map(JobSupervisor::createView).toList();
   }
@@ -146,9 +159,16 @@ public final class Leader {
     return workers.listKnown();
   }
 
-  /** Returns the job with this id, or else the latest with this name. */
+  /** The result is the job with this id, or else the latest with this name. */
+  public CompletableFuture<JobView> readJob(String nameOrId) {
+    return callJob(nameOrId, job -> CompletableFuture.completedFuture(job.createView()));
+  }
+
+  /** Like {@link #readJob}, without the archived jobs. */
   public JobView getJob(String nameOrId) {
-    return jobs.findJob(nameOrId).createView();
+    return jobs.findJob(nameOrId)
+        .orElseThrow(() -> new RefusalException("there is no job " + nameOrId))
+        .createView();
   }
 
   /** Returns the responsive workers that get no tasks. */
@@ -212,8 +232,11 @@ public final class Leader {
 
   /** Writes a savepoint of a running or stopped job to the empty store {@code target}. */
   public CompletableFuture<Savepoint> createSavepoint(String nameOrId, ObjectStore target) {
-    return savepoints.createSavepoint(
-        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), false), false);
+    return callJob(
+        nameOrId,
+        job ->
+            savepoints.createSavepoint(
+                job, target, new HaltRequest.Pin(jobs.createSequence(), false), false));
   }
 
   /**
@@ -222,8 +245,11 @@ public final class Leader {
    */
   public CompletableFuture<Savepoint> createScheduledSavepoint(
       String nameOrId, ObjectStore target) {
-    return savepoints.createSavepoint(
-        jobs.findJob(nameOrId), target, new HaltRequest.Pin(jobs.createSequence(), true), true);
+    return callJob(
+        nameOrId,
+        job ->
+            savepoints.createSavepoint(
+                job, target, new HaltRequest.Pin(jobs.createSequence(), true), true));
   }
 
   /** Returns this leader's term, once a majority has confirmed that no later one had begun. */
@@ -247,10 +273,13 @@ public final class Leader {
   /** Also takes the code that wrote a state of an earlier release, instead of the stored JAR. */
   public CompletableFuture<PlannedJob> updateJob(
       String nameOrId, UnaryOperator<JobSpec> update, @Nullable PreviousCode previousCode) {
-    JobSupervisor job = jobs.findJob(nameOrId);
-    JobSpec spec = planning.resolveParallelism(update.apply(job.getSpec()));
-    JobUpdate request = updates.createUpdate(job, spec, previousCode);
-    return releaseUpgrade.prepareUpdate(job, spec).thenCompose(_ -> request.runUpdate());
+    return callJob(
+        nameOrId,
+        job -> {
+          JobSpec spec = planning.resolveParallelism(update.apply(job.getSpec()));
+          JobUpdate request = updates.createUpdate(job, spec, previousCode);
+          return releaseUpgrade.prepareUpdate(job, spec).thenCompose(_ -> request.runUpdate());
+        });
   }
 
   /**
@@ -261,27 +290,33 @@ public final class Leader {
    */
   public CompletableFuture<RewindResult> rewindJob(
       String nameOrId, UnaryOperator<JobSpec> update, StartPosition position, boolean dryRun) {
-    JobSupervisor job = jobs.findJob(nameOrId);
-    JobRewind rewind =
-        updates.createRewind(
-            job, planning.resolveParallelism(update.apply(job.getSpec())), position);
-    if (!dryRun) {
-      return rewind.runRewind();
-    }
-    var pin = new HaltRequest.Pin(jobs.createSequence(), true);
-    return rewind.previewRewind(action -> savepoints.readCheckpoints(job, pin, action));
+    return callJob(
+        nameOrId,
+        job -> {
+          JobRewind rewind =
+              updates.createRewind(
+                  job, planning.resolveParallelism(update.apply(job.getSpec())), position);
+          if (!dryRun) {
+            return rewind.runRewind();
+          }
+          var pin = new HaltRequest.Pin(jobs.createSequence(), true);
+          return rewind.previewRewind(action -> savepoints.readCheckpoints(job, pin, action));
+        });
   }
 
   /** Stops a job. It keeps its state, with the records and output that it could not drain. */
   public CompletableFuture<RegionRecord> stopJob(String nameOrId) {
-    JobSupervisor job = jobs.findJob(nameOrId);
-    RegionSupervisor main = job.getMainRegion();
-    // A request confirms the stop of a job that has kept ending workers.
-    return main.getRecord().state() == RegionRecord.State.STOPPED
-            && main.readHistory().findStopError() == null
-        ? CompletableFuture.completedFuture(main.getRecord())
-        : job.requestHalt(new HaltRequest.Stop(), CutPolicy.PREFERRED)
-            .thenApply(_ -> main.getRecord());
+    return callJob(
+        nameOrId,
+        job -> {
+          RegionSupervisor main = job.getMainRegion();
+          // A request confirms the stop of a job that has kept ending workers.
+          return main.getRecord().state() == RegionRecord.State.STOPPED
+                  && main.readHistory().findStopError() == null
+              ? CompletableFuture.completedFuture(main.getRecord())
+              : job.requestHalt(new HaltRequest.Stop(), CutPolicy.PREFERRED)
+                  .thenApply(_ -> main.getRecord());
+        });
   }
 
   /**
@@ -289,8 +324,9 @@ public final class Leader {
    * pending if the job cannot commit a checkpoint now.
    */
   public CompletableFuture<RegionRecord.RepairEntry> repairJob(String nameOrId, Repair repair) {
-    return JobRepairs.repairJob(
-        jobs.findJob(nameOrId), repair.withDefaultTime(period.getEpochMillis()));
+    return callJob(
+        nameOrId,
+        job -> JobRepairs.repairJob(job, repair.withDefaultTime(period.getEpochMillis())));
   }
 
   /**
@@ -299,7 +335,7 @@ public final class Leader {
    * call.
    */
   public CompletableFuture<Boolean> cancelJob(String nameOrId, boolean allowDroppedOutput) {
-    return jobs.findJob(nameOrId).cancelJob(allowDroppedOutput);
+    return callJob(nameOrId, job -> job.cancelJob(allowDroppedOutput));
   }
 
   /**
@@ -341,6 +377,7 @@ public final class Leader {
     jobs.listJobs().forEach(JobSupervisor::reconcileRegions);
     jobs.listJobs().forEach(releaseUpgrade::advanceJob);
     parallelismPolicy.reconcileJobs(jobs.listJobs());
+    archiver.advanceRound();
   }
 
   void handleHeartbeat(NodeAddress sender, ControlMessage.Heartbeat heartbeat) {
@@ -349,6 +386,8 @@ public final class Leader {
       RegionSupervisor region = jobs.findRegion(status.jobId());
       if (region != null) {
         region.handleStatus(sender, status);
+      } else if (ready) {
+        archivedJobs.handleStatus(sender, status);
       }
     }
   }
@@ -361,6 +400,14 @@ public final class Leader {
 
   void handlePlanResponse(ControlMessage.PlanResponse response) {
     planning.handleResponse(response);
+  }
+
+  /** Runs {@code operation} at once, unless the job must be read from the archive. */
+  private <T> CompletableFuture<T> callJob(
+      String nameOrId, Function<JobSupervisor, CompletableFuture<T>> operation) {
+    return jobs.findJob(nameOrId)
+        .map(operation)
+        .orElseGet(() -> archivedJobs.findJob(nameOrId).thenCompose(operation));
   }
 
   private void startLeading(StoredJobs stored, List<RecordAdoption.Adopted> adopted) {

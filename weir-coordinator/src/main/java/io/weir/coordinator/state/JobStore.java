@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * entries. Blocking.
  */
 public final class JobStore {
+  public static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
   private static final Logger LOGGER = LoggerFactory.getLogger(JobStore.class);
   private static final Pattern CHECKPOINT_NAME =
       Pattern.compile("jobs/[^/]+/checkpoints/[0-9]{19}-[0-9]{1,9}");
@@ -71,6 +73,7 @@ public final class JobStore {
   }
 
   private final ObjectStore store;
+  private final JobArchive archive;
   private final RecordStore records;
   private final Semaphore largeLogReads = new Semaphore(1, true);
   private final List<LogTransportProvider> logProviders = new ArrayList<>();
@@ -82,7 +85,8 @@ public final class JobStore {
 
   public JobStore(ObjectStore store, Iterable<LogTransportProvider> logProviders) {
     this.store = store;
-    records = new RecordStore(store);
+    archive = new JobArchive(store);
+    records = new RecordStore(store, archive);
     logProviders.forEach(this.logProviders::add);
   }
 
@@ -112,6 +116,18 @@ public final class JobStore {
   /** Requires that the job's first version is in the log. */
   public void deleteReservation(String jobId) throws IOException {
     records.deleteReservation(jobId);
+  }
+
+  public JobArchive getArchive() {
+    return archive;
+  }
+
+  /** Deletes an ended job's state, and replaces its versions by a record in the archive. */
+  public void archiveJob(List<RegionRecord> regions) throws IOException {
+    String jobId = regions.getFirst().deployment().job().getSubmissionId();
+    deleteState(jobId);
+    archive.putJob(regions);
+    store.deleteObjects(records.listVersions(jobId + "/"));
   }
 
   /** Only logs a failure, since the deletion after the next version includes these objects. */

@@ -16,6 +16,9 @@ public sealed interface LogEntry {
   /** A {@link Put} for each region of one job. Removes its other regions of older versions. */
   record PutRegions(List<RegionRecord> records) implements LogEntry {}
 
+  /** Forgets ended regions whose records the {@link JobArchive} has. */
+  record RemoveRegions(List<String> regionIds) implements LogEntry {}
+
   /** Ends the commits of an attempt. */
   record Fence(String jobId, int attempt) implements LogEntry {}
 

@@ -8,6 +8,7 @@ import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,9 +45,11 @@ final class RecordStore {
   }
 
   private final ObjectStore store;
+  private final JobArchive archive;
 
-  RecordStore(ObjectStore store) {
+  RecordStore(ObjectStore store, JobArchive archive) {
     this.store = store;
+    this.archive = archive;
   }
 
   void putReservation(String jobId) throws IOException {
@@ -79,6 +82,7 @@ final class RecordStore {
     List<String> reservedIds = abortSubmissions(knownIds);
     var latestNames = new TreeMap<String, String>();
     listVersions("").forEach(name -> latestNames.put(parseJobId(name), name));
+    var listedNames = new HashSet<>(latestNames.values());
     for (String name : knownByName.keySet()) {
       // A listing is not atomic, so it can miss both a deleted version and its successor.
       if (latestNames.getOrDefault(parseJobId(name), "").compareTo(name) < 0) {
@@ -92,7 +96,12 @@ final class RecordStore {
     for (String name : latestNames.values()) {
       try {
         List<RegionRecord> regions =
-            knownByName.containsKey(name) ? knownByName.get(name) : readRegions(name);
+            knownByName.containsKey(name) && listedNames.contains(name)
+                ? List.of()
+                : archive.readJob(parseJobId(name));
+        if (regions.isEmpty()) {
+          regions = knownByName.containsKey(name) ? knownByName.get(name) : readRegions(name);
+        }
         jobs.records().addAll(regions);
         if (regions.isEmpty()) {
           jobs.abortedIds().add(parseJobId(name));
@@ -129,7 +138,7 @@ final class RecordStore {
   }
 
   /** Ignores other objects, such as those of a savepoint. */
-  private List<String> listVersions(String jobIdPrefix) throws IOException {
+  List<String> listVersions(String jobIdPrefix) throws IOException {
     return store.listObjects(RECORD_PREFIX + jobIdPrefix, "").stream()
         .map(ObjectInfo::name)
         .filter(RECORD_NAME.asMatchPredicate())

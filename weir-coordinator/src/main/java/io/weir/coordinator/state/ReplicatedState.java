@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas agree on. The leader's can be ahead by its confirmed commits. Thread-safe. */
@@ -39,6 +40,7 @@ public final class ReplicatedState {
       case LogEntry.Put(RegionRecord record) ->
           regions.compute(record.getRegionId(), (_, region) -> applyRecord(region, record));
       case LogEntry.PutRegions(List<RegionRecord> records) -> applyRegions(records);
+      case LogEntry.RemoveRegions(List<String> regionIds) -> regionIds.forEach(regions::remove);
       case LogEntry.Fence fence ->
           regions.computeIfPresent(
               fence.jobId(),
@@ -74,9 +76,11 @@ public final class ReplicatedState {
   }
 
   public void restoreFrom(byte[] bytes) {
-    StoredFormat.decodeValue(Snapshot.class, bytes)
-        .jobs()
-        .forEach(region -> regions.put(region.record().getRegionId(), region));
+    Map<String, Region> restored =
+        StoredFormat.decodeValue(Snapshot.class, bytes).jobs().stream()
+            .collect(Collectors.toMap(region -> region.record().getRegionId(), region -> region));
+    regions.putAll(restored);
+    regions.keySet().retainAll(restored.keySet());
   }
 
   private void applyRegions(List<RegionRecord> records) {

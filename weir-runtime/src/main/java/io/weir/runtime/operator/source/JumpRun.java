@@ -160,11 +160,13 @@ final class JumpRun {
 
   /**
    * Returns true if a partition's first records agree on their time, and only lack the span. They
-   * keep their own times then. A misdated version delays nothing, so 2 suffice.
+   * keep their own times then. A misdated version delays nothing, so 2 suffice. A full run needs no
+   * span.
    */
   boolean mustReleaseFirstRecords() {
     return firstTimes != null
         && holdsRecords()
+        && !isFull()
         && ascending
         && !settings.rules().keepsLogTimeOrder()
         && jumpCount >= (settings.rules().feedsVersions() ? 2 : MIN_CONFIRMATION_COUNT)

@@ -105,12 +105,10 @@ record CsvHeader(
         && further.countMatchesWithDelimiter() <= countMatchesWithDelimiter();
   }
 
-  /** Returns true if {@code other} has a column name as a cell, under any delimiter. */
-  boolean hasColumnNameIn(CsvRows.Row other, Block block) throws IOException {
-    if (mayNameColumn(other.cells())
-        && matchColumns(delimiter, other, columns).countMatches() > 0) {
-      return true;
-    }
+  /** Returns the most columns that the cells of {@code other} name under any delimiter. */
+  long countColumnNamesIn(CsvRows.Row other, Block block) throws IOException {
+    long count =
+        mayNameColumn(other.cells()) ? matchColumns(delimiter, other, columns).countMatches() : 0;
     // This runs for most rows, so the parser splits a row only after a quick test without quoting.
     String text = block.getText(other.start(), other.end());
     for (char candidate : DELIMITERS) {
@@ -119,12 +117,10 @@ record CsvHeader(
           && mayNameColumn(text.split("\\" + candidate, -1))) {
         var line = new Block(text.getBytes(StandardCharsets.ISO_8859_1), text.length(), true);
         CsvRows.Row split = CsvRows.splitBlock(line, 0, candidate, 1).getRows().getFirst();
-        if (matchColumns(candidate, split, columns).countMatches() > 0) {
-          return true;
-        }
+        count = Math.max(count, matchColumns(candidate, split, columns).countMatches());
       }
     }
-    return false;
+    return count;
   }
 
   private boolean mayNameColumn(String[] cells) {

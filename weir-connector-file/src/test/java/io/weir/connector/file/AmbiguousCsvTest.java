@@ -426,6 +426,21 @@ class AmbiguousCsvTest {
     assertThat(output.errors).hasSize(1);
   }
 
+  /** Each row has one column name, one valid number, and a bad or a missing cell. */
+  @ParameterizedTest
+  @ValueSource(strings = {"shop,1,n/a", "Oslo,1,amount", "Oslo,count,2.5", "amount,1", "shop,,2"})
+  void rejectsAMalformedRowWithOneColumnNameAndANumber(String row) throws IOException {
+    record Sale(String shop, long count, double amount) {}
+
+    RecordingOutput<Sale> output =
+        readText("shop,count,amount\n" + row + "\nOslo,1,2\n", Sale.class);
+    assertThat(output.listValues()).containsExactly(new Sale("Oslo", 1, 2));
+    assertThat(output.errors).singleElement().asString().contains("line=2");
+
+    assertThatThrownBy(() -> readText("shop,count,amount\namount,2027,shop\n", Sale.class))
+        .hasMessageContaining(FURTHER_HEADER);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

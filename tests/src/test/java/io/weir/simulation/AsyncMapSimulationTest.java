@@ -213,6 +213,36 @@ final class AsyncMapSimulationTest {
     }
   }
 
+  /** Offset 1 is published, and the other partition has a pending record at the skipped offset. */
+  @SeededTest(seedCount = 12)
+  void dropsOnlyThePendingInputThatARepairSkips(long seed) {
+    neighbor = seed % 2 == 0 ? Neighbor.NONE : Neighbor.FUNCTION_BEFORE;
+    startJob(seed, Map.of("tasks", Long.toString(1 + seed % 3)));
+    Random random = scenario.queue.random;
+    int skippedOffset = 2 + random.nextInt(4);
+    failingIds.addAll(List.of(2 * skippedOffset, 2 * skippedOffset + 1));
+    IntStream.range(0, 16).forEach(index -> scenario.appendReading(index % 2));
+    scenario.advanceClock(5000);
+
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", createSkip(1))).exceptionNow())
+        .hasMessageContaining("already contains the record");
+    CompletableFuture<?> repair =
+        scenario.cluster.callLeader(leader -> leader.repairJob("job", createSkip(skippedOffset)));
+    scenario.advanceClock(random.nextInt(1 << random.nextInt(10)));
+    List<String> workerIds = scenario.cluster.workerIds;
+    scenario.cluster.restartNode(workerIds.get(random.nextInt(workerIds.size())), 300);
+    scenario.waitUntil(repair::isDone);
+    assertThat(repair).isCompleted();
+    failingIds.remove(2 * skippedOffset + 1);
+    workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+
+    scenario.waitUntil(() -> scenario.readRows("first").size() >= 15);
+    assertThat(scenario.readColumn("first", "id"))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 16).filter(id -> id != 2 * skippedOffset).boxed().toList());
+    assertThat(scenario.readRows("plain")).hasSize(16);
+  }
+
   @SeededTest(seedCount = 4)
   void repeatsItsPendingCallsAfterARewind(long seed) {
     startJob(seed, Map.of("tasks", "3"));
@@ -385,6 +415,10 @@ final class AsyncMapSimulationTest {
     return scenario.callLeader(
         leader ->
             leader.rewindJob("job", spec -> spec.withParameters(parameters), position, false));
+  }
+
+  private static Repair createSkip(long offset) {
+    return new Repair(0, Repair.Action.SKIP_RECORD, "readings", 0, offset, null);
   }
 
   private void appendBacklog(int itemCount) {

@@ -3,7 +3,10 @@ package io.weir.protocol.job;
 import io.weir.codec.DefaultFor;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +105,20 @@ public record Deployment(
      */
     public boolean lacksSettingsFor(JobPlan successor) {
       return successor.isDescribed() && !plan.isDescribed() && plan.needsPreviousCode();
+    }
+
+    /** Returns the indexes of the checkpoint objects that have a task of a selected vertex. */
+    public Set<Integer> listObjectIndexes(Predicate<JobPlan.Vertex> filter) {
+      var objectIndexes = new TreeSet<Integer>();
+      for (int vertexIndex = 0; vertexIndex < plan.vertices().size(); vertexIndex++) {
+        JobPlan.Vertex vertex = plan.vertices().get(vertexIndex);
+        int taskCount = filter.test(vertex) ? vertex.parallelism() : 0;
+        for (int index = 0; index < taskCount; index++) {
+          objectIndexes.add(
+              placement.objectIndexes().get(placement.getWorkerIndex(vertexIndex, index)));
+        }
+      }
+      return objectIndexes;
     }
 
     public Base withPlan(JobPlan replacement) {

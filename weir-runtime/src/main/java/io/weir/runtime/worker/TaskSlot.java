@@ -1,10 +1,12 @@
 package io.weir.runtime.worker;
 
+import io.weir.api.graph.Operation;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
+import io.weir.runtime.operator.async.SkippedCalls;
 import io.weir.runtime.pacing.LoadThrottle;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.record.CurrentRecord;
@@ -146,7 +148,12 @@ final class TaskSlot {
   private RestoredState restoreState(PhysicalGraph graph) throws IOException {
     PhysicalGraph.Vertex vertex = graph.getVertices().get(id.vertexIndex());
     BaseCheckpoint base = context.base();
-    TaskSnapshot local = base.hasSamePlan() ? localState.rollBack(base.getCheckpointId()) : null;
+    // A task that loads in the background would store the skipped records again.
+    boolean samePlan =
+        base.hasSamePlan()
+            && (!(vertex.head().operation() instanceof Operation.MapAsync)
+                || SkippedCalls.listRepairs(context.deployment()).isEmpty());
+    TaskSnapshot local = samePlan ? localState.rollBack(base.getCheckpointId()) : null;
     if (local != null) {
       rolledBack = true;
       return new RestoredState(List.of(local), false);
@@ -155,12 +162,12 @@ final class TaskSlot {
     RestoredState restored = base.readState(id);
     boolean broadcast = vertex.nodes().stream().anyMatch(PhysicalGraph::isBroadcastJoin);
     boolean keyed = getVertex().kind() == JobPlan.VertexKind.KEYED;
-    if (keyed && base.hasSamePlan()) {
+    if (keyed && samePlan) {
       localState.setStore(startLoading(restored));
     } else if (keyed || broadcast) {
       localState.setStore(CompletableFuture.completedFuture(openStore(restored)));
     }
-    if (base.hasSamePlan()) {
+    if (samePlan) {
       localState.addSnapshot(base.getCheckpointId(), restored.getSnapshots().getFirst());
     }
     return restored;

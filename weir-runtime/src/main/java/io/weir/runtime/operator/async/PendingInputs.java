@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.async;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Records;
@@ -11,6 +12,7 @@ import io.weir.state.SnapshotSections;
 import io.weir.state.SnapshotSections.HeldRecords;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class PendingInputs {
   private static final int MAX_SEGMENT_BYTES = 16 * 1024;
 
   private final OperatorContext context;
+  private final List<Repair> skips;
   private final ArrayDeque<InputSegment> segments = new ArrayDeque<>();
 
   /** The last of {@code segments}, from the first record without a call. */
@@ -35,6 +38,7 @@ final class PendingInputs {
   /** {@code restoreRule} adapts each restored array of records. */
   PendingInputs(OperatorContext context, UnaryOperator<byte[]> restoreRule) {
     this.context = context;
+    skips = SkippedCalls.listRepairs(context.deployment());
     for (RestoredState.Section<HeldRecords> section :
         context.restored().readSections(SnapshotSections.PENDING_CALLS, HeldRecords.class)) {
       for (int index : section.value().recordBlobs()) {
@@ -134,10 +138,15 @@ final class PendingInputs {
 
   private void restoreRecords(byte[] records) {
     for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
-      if (!context.restored().isRescaled()
-          || context.getKeyGroups().containsHash(Records.computeKeyHash(records, start))) {
+      if (!isSkipped(records, start)
+          && (!context.restored().isRescaled()
+              || context.getKeyGroups().containsHash(Records.computeKeyHash(records, start)))) {
         addRecord(records, start);
       }
     }
+  }
+
+  private boolean isSkipped(byte[] records, int start) {
+    return skips.stream().anyMatch(repair -> SkippedCalls.namesRecord(repair, records, start));
   }
 }

@@ -9,6 +9,7 @@ import io.weir.protocol.job.Repair;
 import io.weir.protocol.job.RepairException;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.TimeResets;
+import io.weir.runtime.operator.async.SkippedCalls;
 import io.weir.runtime.record.OrderedOffsets;
 import io.weir.runtime.record.Times;
 import io.weir.state.StoredPositions.Position;
@@ -132,6 +133,9 @@ final class PositionRepairs {
     }
     Position position = start.position();
     if (position.finished()) {
+      if (repair.action() == Repair.Action.SKIP_RECORD && isPendingCall(repair)) {
+        return start;
+      }
       boolean requestsRecords =
           repair.action() == Repair.Action.SET_POSITION
               && !skipsBacklog(repair)
@@ -244,7 +248,8 @@ final class PositionRepairs {
     long offset = requireNonNull(repair.offset());
     if (offset < start.position().nextOffset()) {
       if (heldRecords.removeRecord(
-          start.position().partition(), start.adjustment().offsetBase() + offset)) {
+              start.position().partition(), start.adjustment().offsetBase() + offset)
+          || isPendingCall(repair)) {
         return start;
       }
       throw new RepairException(
@@ -259,6 +264,15 @@ final class PositionRepairs {
         start.position(),
         start.logIdentity(),
         new OffsetAdjustment(adjustment.offsetBase(), offsets));
+  }
+
+  /** Returns true if a {@code mapAsync} drops the record when it restores its pending inputs. */
+  private boolean isPendingCall(Repair repair) {
+    try {
+      return SkippedCalls.hasPendingInput(repair, context.deployment(), context.storage());
+    } catch (IOException exception) {
+      throw createFetchFailure("the checkpoint's pending calls", exception);
+    }
   }
 
   private long resolveOffset(Repair repair, Position position, String logIdentity) {

@@ -3,7 +3,6 @@ package io.weir.runtime.operator.source;
 import io.weir.api.graph.Operation;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
-import io.weir.protocol.job.Placement;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.TimeResets;
 import io.weir.runtime.plan.PhysicalGraph;
@@ -15,8 +14,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +40,8 @@ public final class UnresetTimes {
     if (base == null) {
       return times;
     }
-    for (int objectIndex : findSourceObjects(base)) {
+    for (int objectIndex :
+        base.listObjectIndexes(vertex -> vertex.kind() == JobPlan.VertexKind.SOURCE)) {
       for (TaskSnapshot snapshot : storage.readCheckpoint(base.checkpointId(), objectIndex)) {
         String id = base.plan().vertices().get(snapshot.vertexIndex()).id();
         new RestoredState(List.of(snapshot), false)
@@ -60,21 +58,6 @@ public final class UnresetTimes {
       }
     }
     return times;
-  }
-
-  private static Set<Integer> findSourceObjects(Deployment.Base base) {
-    var objectIndexes = new TreeSet<Integer>();
-    Placement placement = base.placement();
-    for (int vertexIndex = 0; vertexIndex < base.plan().vertices().size(); vertexIndex++) {
-      JobPlan.Vertex vertex = base.plan().vertices().get(vertexIndex);
-      for (int index = 0;
-          vertex.kind() == JobPlan.VertexKind.SOURCE && index < vertex.parallelism();
-          index++) {
-        objectIndexes.add(
-            placement.objectIndexes().get(placement.getWorkerIndex(vertexIndex, index)));
-      }
-    }
-    return objectIndexes;
   }
 
   private static boolean isReset(Deployment deployment, String sourceId, int partition) {

@@ -13,7 +13,6 @@ import io.weir.connector.file.FileFormat;
 import io.weir.connector.file.FileSink;
 import io.weir.connector.file.FileSource;
 import io.weir.protocol.job.RuntimeParameters;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,12 +22,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Valid programs and commands that fail. */
+/** Valid programs and commands, which must not fail. */
 final class NeedlessFailureTest {
   record Item(long time) {}
 
   @Test
-  @ExpectedFailure(value = "speculation-unchecked-io-fails-job", message = "incomplete accumulator")
   void ignoresAnUncheckedIoExceptionOfASpeculativeCall() {
     Duration lateness = Duration.ofSeconds(5);
     Job job =
@@ -57,13 +55,21 @@ final class NeedlessFailureTest {
     try (var driver = new JobTestDriver(job, Map.of())) {
       driver.pipeInput("items", new Item(1000), new Item(14_000));
       assertThat(catchThrowable(() -> driver.advanceClock(Duration.ofSeconds(5)))).isNull();
+
+      driver.pipeInput("items", new Item(9500), new Item(16_000));
+      assertThat(driver.readOutput("output", Item.class)).containsExactly(new Item(2));
+      driver.pipeInput("items", new Item(21_000));
+      driver.finishInput();
+      assertThat(catchThrowable(() -> driver.readOutput("output", Item.class)))
+          .as("the close of a window with one item")
+          .hasMessageContaining("incomplete accumulator");
     }
   }
 
   @Test
-  @ExpectedFailure(value = "server-id-parameter-refused", message = "is unknown")
   void acceptsAParameterThatTheStatusShows() {
     List<String> names = List.of(ServerIdProvider.PARAMETER_PREFIX + "localhost:9092");
     assertThat(catchThrowable(() -> RuntimeParameters.checkNames(names))).isNull();
+    assertThat(RuntimeParameters.listWarnings(names, List.of())).isEmpty();
   }
 }

@@ -2,6 +2,7 @@ package io.weir.protocol.job;
 
 import io.weir.api.ParameterNames;
 import io.weir.api.Parameters;
+import io.weir.api.connector.ServerIdProvider;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -164,7 +165,7 @@ public final class RuntimeParameters {
             "parameter %s no longer exists: declare withoutJumpConfirmation() or withTombstonesAsHeartbeats() in each source's EventTime"
                 .formatted(name));
       }
-      if (name.startsWith("weir.") && !NAMES.contains(name)) {
+      if (name.startsWith("weir.") && !NAMES.contains(name) && !isServerId(name)) {
         throw new IllegalArgumentException(
             "parameter " + name + " is unknown" + suggestName(name, NAMES));
       }
@@ -179,7 +180,7 @@ public final class RuntimeParameters {
     var knownNames = new LinkedHashSet<>(readNames);
     knownNames.addAll(NAMES);
     return givenNames.stream()
-        .filter(name -> !knownNames.contains(name))
+        .filter(name -> !knownNames.contains(name) && !isServerId(name))
         .sorted()
         .limit(MAX_WARNING_COUNT)
         .map(
@@ -240,6 +241,11 @@ public final class RuntimeParameters {
 
   static boolean affectsResults(String name) {
     return !name.startsWith("weir.");
+  }
+
+  /** The status shows these among a job's parameters, so a request may repeat them. */
+  private static boolean isServerId(String name) {
+    return name.startsWith(ServerIdProvider.PARAMETER_PREFIX);
   }
 
   private static String suggestName(String name, Collection<String> knownNames) {

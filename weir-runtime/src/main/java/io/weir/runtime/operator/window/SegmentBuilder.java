@@ -14,7 +14,6 @@ import io.weir.state.keyed.StateTable;
 import io.weir.state.memory.Entry;
 import io.weir.state.memory.EntryCursor;
 import io.weir.state.memory.TransientBytes;
-import java.io.UncheckedIOException;
 import java.util.BitSet;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -166,10 +165,11 @@ final class SegmentBuilder {
           && callCount - firstCallCount < CALLS_PER_STEP
           && !setup.context().signals().isUrgent());
       setup.context().record().throwKeptFailure();
-    } catch (UncheckedIOException | OutOfMemoryError failure) {
+    } catch (OutOfMemoryError failure) {
       throw failure;
     } catch (RuntimeException | Error failure) {
-      // The accumulator may be incomplete. The close repeats the call, and reports its failure.
+      // The accumulator may be incomplete, and a failed read has changed no state. The close
+      // repeats the call, and reports its failure.
       LOGGER.debug("a speculative call of {} has failed with {}", window, failure.getClass());
       setup.context().record().discardKeptFailure();
       return Progress.FAILED;

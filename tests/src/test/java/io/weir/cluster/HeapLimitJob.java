@@ -28,6 +28,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class HeapLimitJob implements Job {
   enum Shape {
     SLIDING_LIST,
+    SLIDING_ITEM,
     EXPIRING_LIST,
     RUNNING_COUNT,
     LATEST_ITEM,
@@ -113,9 +114,12 @@ public final class HeapLimitJob implements Job {
                     context.emit(item);
                   },
                   COUNT);
-      case LATEST_ITEM ->
+      case LATEST_ITEM, SLIDING_ITEM ->
           keyItems(items)
-              .window(Windows.tumbling(Duration.ofHours(1)))
+              .window(
+                  shape == Shape.LATEST_ITEM
+                      ? Windows.tumbling(Duration.ofHours(1))
+                      : Windows.sliding(Duration.ofSeconds(64), Duration.ofSeconds(1)))
               .aggregate(Aggregation.maxBy(Item.class, Comparator.comparing(Item::key)))
               .process(
                   "latest", Item.class, (_, item, output) -> output.emit(new Item(item.key(), "")));

@@ -35,20 +35,25 @@ final class HeapLimitTest {
   Path directory;
 
   @Test
-  @ExpectedFailure(
-      value = "sliding-window-list-ends-workers",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
   void survivesAListThatOnlyItsPanesTogetherMakeTooLarge() throws Exception {
     writeRows("input/0.csv", 480, index -> new Row(index * 1000L, 0, 0, 160, 1000));
-    runJob(Shape.SLIDING_LIST, "192m", "");
+    assertThat(runJob(Shape.SLIDING_LIST, "192m", "").path("errors").findValuesAsText("message"))
+        .anyMatch(message -> message.contains(LIST_LIMIT + " of key=0 in the window"));
   }
 
   @Test
-  @ExpectedFailure(
-      value = "expired-list-elements-stop-job",
-      message = LIST_LIMIT,
-      timingDependent = true)
+  void firesManyListsThatAreEachBelowTheLimit() throws Exception {
+    writeRows("input/0.csv", 160, index -> new Row(index * 3000L, index / 10, 0, 400, 1000));
+    assertThat(runJob(Shape.SLIDING_LIST, "192m", "").path("errors")).isEmpty();
+  }
+
+  @Test
+  void firesManyPanesWithLargeAccumulators() throws Exception {
+    writeRows("input/0.csv", 64, index -> new Row(index * 1000L, index, 0, 1, 1_000_000));
+    assertThat(runJob(Shape.SLIDING_ITEM, "192m", "").path("errors")).isEmpty();
+  }
+
+  @Test
   void readsAListWithFewLiveElementsInABacklog() throws Exception {
     writeRows(
         "input/0.csv",

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,6 +67,38 @@ final class ExpiringListModelTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesPlainLists(long seed) throws IOException {
+    runSteps(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesPlainListsWithReadsThatRemoveElements(long seed) throws IOException {
+    runSteps(seed, true);
+  }
+
+  /** A backlog has no checkpoint, and so no flush, for long. */
+  @Test
+  void keepsAListThatIsReadNearItsLiveSize() throws IOException {
+    backend = new StateBackend(new MemoryStore(() -> {}), directory, 1 << 26, 0, scheduler);
+    storage = backend.openJob("job");
+    restoreStores(1);
+    StateTable table = getTable(new ListId(Integer.MAX_VALUE, 0));
+    var element = new byte[1000];
+    var value = new ByteWriter();
+    for (time = 0; time < 3000; time++) {
+      Bytes.putLong(element, 0, time + 100);
+      table.appendElement(0, createKey(0), element, 0, element.length);
+      stores.getFirst().advanceTime(time);
+      value.setPosition(0);
+      table.readList(0, createKey(0), time, _ -> {}, value);
+      assertThat(value.getPosition()).isEqualTo(Math.min(time + 1, 100) * (2 + element.length));
+      value.setPosition(0);
+      table.getValue(0, createKey(0), value);
+      assertThat(value.getPosition()).isLessThan(201 * element.length);
+    }
+  }
+
+  private void runSteps(long seed, boolean filtersReads) throws IOException {
     var random = new Random(seed * 7919);
     backend =
         new StateBackend(
@@ -91,6 +124,9 @@ final class ExpiringListModelTest {
       } else if (choice < 43) {
         getTable(id).removeEntry(0, createKey(id.key()));
         model.remove(id);
+      } else if (choice < 60 && filtersReads) {
+        time += random.nextInt(3);
+        checkFilteredRead(id, time + random.nextInt(30));
       } else if (choice < 70) {
         checkLookup(id);
       } else {
@@ -176,6 +212,18 @@ final class ExpiringListModelTest {
     assertThat(decodeLiveElements(new ByteReader(value.toByteArray())))
         .as("%s", id)
         .isEqualTo(listLiveElements(id));
+  }
+
+  /** A read is ahead of the store's time, and removes only what that time has passed. */
+  private void checkFilteredRead(ListId id, long readTime) {
+    stores.forEach(store -> store.advanceTime(time));
+    var value = new ByteWriter();
+    getTable(id).readList(0, createKey(id.key()), readTime, _ -> {}, value);
+    List<Element> expected =
+        listLiveElements(id).stream().filter(element -> element.expiryTime() > readTime).toList();
+    assertThat(decodeLiveElements(new ByteReader(value.toByteArray()))).isEqualTo(expected);
+    assertThat(Entry.countElements(value.getArray(), 0, value.getPosition()))
+        .isEqualTo(expected.size());
   }
 
   private void checkScan(int maxListLength) {

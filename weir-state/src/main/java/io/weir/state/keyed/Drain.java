@@ -16,7 +16,7 @@ final class Drain {
   /** Returns the next entry of {@code layers}, or null at their end. */
   @Nullable Entry pollEntry(Layers layers) {
     if (cursor == null) {
-      cursor = layers.createCursor(lastKey, 1);
+      cursor = layers.createCursor(lastKey, 1, false);
     }
     Entry entry = cursor.readEntry();
     if (entry != null) {

@@ -24,6 +24,15 @@ final class Expiry {
     currentTime = time;
   }
 
+  /** Returns the time up to which an ordinary write, which a rollback undoes, may remove values. */
+  long getCurrentTime() {
+    return currentTime;
+  }
+
+  boolean hasTable(String table) {
+    return tables.contains(table);
+  }
+
   void handleSnapshot() {
     snapshotTimes.add(currentTime);
     if (snapshotTimes.size() > KeyedStore.MAX_ROLLBACK_DEPTH) {

@@ -46,7 +46,7 @@ public interface KeyedStore extends AutoCloseable {
   /** Returns the error after which a flush is being repeated, or null. */
   @Nullable String getStallCause();
 
-  /** Promises that, from the next snapshot on, nothing needs values that expire by {@code time}. */
+  /** Promises that, up to a rollback, no further read needs values that expire by {@code time}. */
   void advanceTime(long time);
 
   /** Returns true while the downloads of {@link StateTable#prefetchEntries} run. */

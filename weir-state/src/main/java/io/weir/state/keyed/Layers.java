@@ -14,6 +14,7 @@ import io.weir.state.memory.NativeEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,21 @@ final class Layers {
     return mergeLayers(address, key, value);
   }
 
+  /** See {@link ValueMerger#startListRead}. */
+  boolean readList(
+      StateKey key,
+      @Nullable LiveElementFilter filter,
+      IntConsumer sizeListener,
+      ByteWriter value) {
+    recentLookupCount++;
+    long address = active == null ? MemoryTable.NO_ENTRY : active.findEntry(key);
+    if (drain.coversKey(key) || !mayHaveEntries(address)) {
+      return false;
+    }
+    reads.merger.startListRead(id, filter, sizeListener);
+    return mergeLayers(address, key, value);
+  }
+
   void readListBatch(StateKey key, int skippedCount, int batchBytes, ByteWriter value) {
     recentLookupCount++;
     long address = active == null ? MemoryTable.NO_ENTRY : active.findEntry(key);
@@ -116,8 +132,13 @@ final class Layers {
   }
 
   /** Returns one of {@code cursorCount} cursors that share the store's heap for scans. */
-  EntryCursor createCursor(@Nullable StateKey skippedThrough, int cursorCount) {
-    var merged = new MergingCursor(openLayerCursors(skippedThrough, cursorCount), id);
+  EntryCursor createCursor(
+      @Nullable StateKey skippedThrough, int cursorCount, boolean splitsLists) {
+    List<EntryCursor> cursors = openLayerCursors(skippedThrough, cursorCount);
+    MergingCursor merged =
+        splitsLists
+            ? new MergingCursor(cursors, maxListLength, true)
+            : new MergingCursor(cursors, id);
     return () -> {
       Entry entry = merged.readEntry();
       while (entry != null

@@ -120,6 +120,17 @@ final class Namespace {
     }
   }
 
+  /** Replaces a list by its newest elements, which have {@code retainedBytes}. */
+  void trimList(StateKey key, int retainedBytes) {
+    if (retainedBytes == 0) {
+      removeEntry(key);
+      return;
+    }
+    var retained = new ByteWriter(retainedBytes);
+    layers.readListBatch(key, 0, retainedBytes, retained);
+    writeValue(key, Entry.PUT, retained.getArray(), 0, retained.getPosition());
+  }
+
   /** Appends encoded elements, and logs only them. */
   void appendElements(StateKey key, byte[] array, int offset, int length) {
     MemoryTable table = prepareWrite();
@@ -172,9 +183,9 @@ final class Namespace {
   }
 
   /** See {@link StateTable#openCursor(long, StateKey, int)}. */
-  EntryCursor openCursor(@Nullable StateKey previousKey, int cursorCount) {
+  EntryCursor openCursor(@Nullable StateKey previousKey, int cursorCount, boolean splitsLists) {
     cursorEpoch = directory.getEpoch();
-    return layers.createCursor(previousKey, cursorCount);
+    return layers.createCursor(previousKey, cursorCount, splitsLists);
   }
 
   /** Returns true if a cursor may still read the tables. */

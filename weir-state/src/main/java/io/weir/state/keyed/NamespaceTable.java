@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A table's namespaces in ascending order. */
@@ -79,6 +80,24 @@ final class NamespaceTable implements StateTable {
   }
 
   @Override
+  public boolean readList(
+      long namespace, StateKey key, long time, IntConsumer sizeListener, ByteWriter value) {
+    Namespace found = lookUpNamespace(namespace);
+    if (found == null) {
+      return false;
+    }
+    LiveElementFilter filter =
+        directory.expiry.hasTable(name)
+            ? new LiveElementFilter(maxListLength, time, directory.expiry.getCurrentTime())
+            : null;
+    boolean exists = found.layers.readList(key, filter, sizeListener, value);
+    if (filter != null && filter.isRemovalDue()) {
+      found.trimList(key, filter.getRetainedBytes());
+    }
+    return exists;
+  }
+
+  @Override
   public void readListBatch(
       long namespace, StateKey key, int skippedCount, int batchBytes, ByteWriter value) {
     Namespace found = lookUpNamespace(namespace);
@@ -124,7 +143,14 @@ final class NamespaceTable implements StateTable {
   @Override
   public EntryCursor openCursor(long namespace, @Nullable StateKey previousKey, int cursorCount) {
     Namespace found = lookUpNamespace(namespace);
-    return found == null ? () -> null : found.openCursor(previousKey, cursorCount);
+    return found == null ? () -> null : found.openCursor(previousKey, cursorCount, false);
+  }
+
+  @Override
+  public EntryCursor openPartCursor(
+      long namespace, @Nullable StateKey previousKey, int cursorCount) {
+    Namespace found = lookUpNamespace(namespace);
+    return found == null ? () -> null : found.openCursor(previousKey, cursorCount, true);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.weir.state.StateKey;
 import io.weir.state.file.StoredKey;
 import io.weir.state.memory.EntryCursor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,16 @@ public interface StateTable {
   boolean getValue(long namespace, StateKey key, ByteWriter value);
 
   /**
+   * Like {@link #getValue} for a list. If the table has expiry, it omits the elements that expire
+   * by {@code time}, and may remove those that {@link KeyedStore#advanceTime} has passed, as a
+   * write.
+   *
+   * @param sizeListener receives the size of a long list's result whenever it has grown
+   */
+  boolean readList(
+      long namespace, StateKey key, long time, IntConsumer sizeListener, ByteWriter value);
+
+  /**
    * Like {@link #getValue} for a list without a maximum length, but omits its newest {@code
    * skippedCount} elements, and ends with the older element at which it reaches {@code batchBytes}.
    */
@@ -86,6 +97,12 @@ public interface StateTable {
    * @param cursorCount how many cursors the caller reads side by side, which divides their buffers
    */
   EntryCursor openCursor(long namespace, @Nullable StateKey previousKey, int cursorCount);
+
+  /**
+   * Like {@link #openCursor(long, StateKey, int)}, but returns a list above {@link
+   * io.weir.state.memory.Entry#LIST_PART_BYTES} as consecutive entries of its key, newest first.
+   */
+  EntryCursor openPartCursor(long namespace, @Nullable StateKey previousKey, int cursorCount);
 
   /** Opens a cursor that is read alone. */
   default EntryCursor openCursor(long namespace, @Nullable StateKey previousKey) {

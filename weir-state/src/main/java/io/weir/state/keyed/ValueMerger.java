@@ -5,13 +5,13 @@ import io.weir.api.io.ByteWriter;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
 import io.weir.state.memory.Entry;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the entries that one key has in several layers, from the newest to the oldest. */
 final class ValueMerger {
   /** A read copies a list twice, and its caller decodes it. */
-  private static final long MAX_READ_BYTES =
-      Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
+  static final long MAX_READ_BYTES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 8);
 
   /** What an element counts toward that limit beside its encoding, since it becomes an object. */
   private static final int ELEMENT_OVERHEAD_BYTES = 12;
@@ -25,6 +25,9 @@ final class ValueMerger {
 
   /** The namespace of a list that is read whole, or null. */
   private Manifest.@Nullable NamespaceId listId;
+
+  private @Nullable LiveElementFilter filter;
+  private @Nullable IntConsumer sizeListener;
 
   /** The bytes at the end of the value that {@code elementCount} covers. */
   private int countedBytes;
@@ -41,6 +44,8 @@ final class ValueMerger {
     valueStart = merged.getArray().length;
     kind = Entry.ABSENT;
     listId = null;
+    filter = null;
+    sizeListener = null;
     skippedCount = 0;
     batchBytes = Integer.MAX_VALUE;
   }
@@ -60,6 +65,14 @@ final class ValueMerger {
     elementCount = 0;
   }
 
+  /** Like {@link #startRead}, for {@link StateTable#readList}. Null keeps all elements. */
+  void startListRead(
+      Manifest.NamespaceId id, @Nullable LiveElementFilter filter, IntConsumer sizeListener) {
+    startRead(id);
+    this.filter = filter;
+    this.sizeListener = sizeListener;
+  }
+
   /** Returns true while an older entry can still contribute. */
   boolean needsOlderEntries() {
     return (kind == Entry.ABSENT || kind == Entry.APPEND) && getByteCount() < batchBytes;
@@ -71,12 +84,18 @@ final class ValueMerger {
 
   void addOlderEntry(Entry entry) {
     int start = entry.getValueOffset();
-    if (batchBytes == Integer.MAX_VALUE) {
+    if (filter != null) {
+      ByteWriter live = filter.filterPart(entry.key.array, start, start + entry.valueLength);
+      prependBytes(live.getArray(), 0, live.getPosition());
+    } else if (batchBytes == Integer.MAX_VALUE) {
       prependBytes(entry.key.array, start, entry.valueLength);
     } else {
       extendBatch(entry.key.array, start, start + entry.valueLength);
     }
     kind = kind == Entry.APPEND && entry.kind == Entry.DELETE ? Entry.PUT : entry.kind;
+    if (filter != null && filter.hasReachedMaxLength()) {
+      kind = Entry.PUT;
+    }
     if (listId != null && getByteCount() > Entry.LIST_PART_BYTES) {
       limitList(listId);
     }
@@ -130,12 +149,16 @@ final class ValueMerger {
       kind = Entry.PUT;
     }
     countedBytes = getByteCount();
-    if (countedBytes + (long) ELEMENT_OVERHEAD_BYTES * elementCount > MAX_READ_BYTES) {
+    long sizeBytes = countedBytes + (long) ELEMENT_OVERHEAD_BYTES * elementCount;
+    if (sizeBytes > MAX_READ_BYTES) {
       startKey();
       throw new IllegalStateException(
           "cannot read a list of table=%s with at least elementCount=%d and sizeBytes=%d: with %d bytes more for each element, it exceeds maxReadBytes=%d, an eighth of the heap up to 1 GiB; raise --worker-memory, or update the job to read shorter lists"
               .formatted(
                   id.table(), elementCount, countedBytes, ELEMENT_OVERHEAD_BYTES, MAX_READ_BYTES));
+    }
+    if (sizeListener != null) {
+      sizeListener.accept((int) sizeBytes);
     }
   }
 

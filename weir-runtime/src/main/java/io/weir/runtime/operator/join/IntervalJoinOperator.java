@@ -151,29 +151,31 @@ public final class IntervalJoinOperator implements Operator {
     long minTimestamp = shiftTime(timestamp, side.lowerMillis());
     long maxTimestamp = shiftTime(timestamp, side.upperMillis());
     long firstPane = probeAssigner.findPane(minTimestamp);
-    list.setPosition(0);
-    candidates.table.getValue(firstPane, key, list);
-    if (maxTimestamp - firstPane >= paneMillis) {
-      candidates.table.getValue(firstPane + paneMillis, key, list);
+    int paneCount = maxTimestamp - firstPane >= paneMillis ? 2 : 1;
+    Object decoded = null;
+    // Each pane's list can have the maximum size, so only one is on the heap at a time.
+    for (int index = 0; index < paneCount; index++) {
+      list.setPosition(0);
+      if (!candidates.table.getValue(firstPane + index * paneMillis, key, list)) {
+        continue;
+      }
+      Object value = decoded == null ? side.records().codec.readValue(encodedValue) : decoded;
+      decoded = value;
+      candidates.visitRecords(
+          listReader.wrapRange(list.getArray(), 0, list.getPosition()),
+          (otherTimestamp, encodedOther) -> {
+            if (otherTimestamp >= minTimestamp && otherTimestamp <= maxTimestamp) {
+              Object other = candidates.codec.readValue(encodedOther);
+              long otherTime =
+                  encodedOther.getRemaining() > 0 ? encodedOther.readLong() : otherTimestamp;
+              current.setDerived(Math.max(timestamp, otherTimestamp), Math.max(time, otherTime));
+              setup.startResultPath(key);
+              function.joinRecords(port == 0 ? value : other, port == 0 ? other : value, output);
+            }
+          });
+      list = ScratchBuffers.recycleBuffer(list);
+      ScratchBuffers.releaseArray(listReader);
     }
-    if (list.getPosition() == 0) {
-      return;
-    }
-    Object value = side.records().codec.readValue(encodedValue);
-    candidates.visitRecords(
-        listReader.wrapRange(list.getArray(), 0, list.getPosition()),
-        (otherTimestamp, encodedOther) -> {
-          if (otherTimestamp >= minTimestamp && otherTimestamp <= maxTimestamp) {
-            Object other = candidates.codec.readValue(encodedOther);
-            long otherTime =
-                encodedOther.getRemaining() > 0 ? encodedOther.readLong() : otherTimestamp;
-            current.setDerived(Math.max(timestamp, otherTimestamp), Math.max(time, otherTime));
-            setup.startResultPath(key);
-            function.joinRecords(port == 0 ? value : other, port == 0 ? other : value, output);
-          }
-        });
-    list = ScratchBuffers.recycleBuffer(list);
-    ScratchBuffers.releaseArray(listReader);
   }
 
   private static long findMaxSkew(Node node) {

@@ -12,6 +12,7 @@ import io.weir.api.state.MapState;
 import io.weir.api.state.StateSpec;
 import io.weir.api.state.ValueState;
 import io.weir.codec.Codecs;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Times;
 import io.weir.state.ScratchBuffers;
@@ -76,6 +77,17 @@ final class StateAccess<V> {
     return found ? readBuffer() : null;
   }
 
+  /** Like {@link #readEntry}. A deferred call must not write, so it keeps the expired elements. */
+  private @Nullable ByteReader readList(long namespace, StateKey key) {
+    if (deferred != null) {
+      return readEntry(namespace, key);
+    }
+    return table.readList(
+            namespace, key, record.timestamp, LargeValueBudget::reserveBytes, clearBuffer())
+        ? readBuffer()
+        : null;
+  }
+
   /** {@code index} identifies this state in {@code writes}. Null ends the deferral. */
   void deferWrites(@Nullable DeferredWrites writes, int index) {
     deferred = writes;
@@ -131,7 +143,7 @@ final class StateAccess<V> {
       @Override
       public List<V> get() {
         var elements = new ArrayList<V>();
-        for (ByteReader entry = readEntry(namespace, key);
+        for (ByteReader entry = readList(namespace, key);
             entry != null && entry.getRemaining() > 0; ) {
           int length = entry.readVarInt();
           if (readExpired(entry)) {

@@ -65,12 +65,12 @@ final class AccumulatorPanes implements Panes {
   }
 
   @Override
-  public void startKey() {
+  public void releaseKey() {
     accumulator = null;
   }
 
   @Override
-  public void loadEntry(int port, ByteReader value) {
+  public void loadEntry(int port, StateKey key, ByteReader value) {
     Object addition = codec.readValue(value);
     accumulator =
         accumulator == null

@@ -2,6 +2,7 @@ package io.weir.runtime.operator.window;
 
 import io.weir.api.Window;
 import io.weir.protocol.job.KeyGroupRange;
+import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.keyed.KeyedEmitter;
 import io.weir.runtime.operator.keyed.KeyedSetup;
 import io.weir.runtime.plan.WindowBounds;
@@ -10,6 +11,7 @@ import io.weir.runtime.snapshot.RestoredState;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.StateKey;
 import io.weir.state.file.StoredKey;
+import io.weir.state.keyed.StateTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,11 @@ final class MergingFiring implements WindowFiring {
    */
   record State(FiringPosition position, List<FiringPosition> inherited) {}
 
+  private final OperatorContext context;
   private final KeyGroupRange range;
   private final WindowBounds bounds;
   private final Panes panes;
+  private final List<StateTable> tables;
   private final KeyedEmitter functionContext;
   private final List<FiringPosition> inherited = new ArrayList<>();
 
@@ -46,9 +50,11 @@ final class MergingFiring implements WindowFiring {
   private long callCount;
 
   MergingFiring(KeyedSetup setup, WindowBounds bounds, Panes panes, KeyedEmitter functionContext) {
+    this.context = setup.context();
     this.range = setup.context().getKeyGroups();
     this.bounds = bounds;
     this.panes = panes;
+    this.tables = panes.getTables().stream().map(table -> table.unpacked).toList();
     this.functionContext = functionContext;
     restorePositions(setup.context().restored().readSections(SECTION, State.class));
     reopenWindows(setup.findTimeResets().limitWatermark(Times.END));
@@ -65,8 +71,12 @@ final class MergingFiring implements WindowFiring {
       finishWindow(window);
       return false;
     }
-    if (callIndex < callCount) {
+    if (callIndex < callCount && panes.prepareCall(callIndex)) {
       panes.callFunction(window, callIndex++, functionContext);
+    }
+    if (callIndex >= callCount) {
+      // The task may now wait for long, and its reservation ends with its action.
+      panes.releaseKey();
     }
     return true;
   }
@@ -91,7 +101,7 @@ final class MergingFiring implements WindowFiring {
       key = null;
     }
     if (scan == null) {
-      scan = new PaneScan(panes, window, key);
+      scan = new PaneScan(tables, panes, window, key, context.memoryBytes());
     }
     key = scan.loadNextKey();
     if (key == null) {
@@ -108,7 +118,6 @@ final class MergingFiring implements WindowFiring {
 
   private void finishWindow(Window window) {
     scan = null;
-    panes.startKey();
     unfiredStart = bounds.findNextBound(window.start());
     inherited.removeIf(position -> position.windowStart() < unfiredStart);
     panes.removePanesBelow(unfiredStart);

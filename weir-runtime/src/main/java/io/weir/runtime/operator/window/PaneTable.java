@@ -3,8 +3,10 @@ package io.weir.runtime.operator.window;
 import io.weir.api.Windows;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.operator.keyed.KeyedSetup;
+import io.weir.runtime.record.Times;
 import io.weir.state.StateKey;
 import io.weir.state.file.StoredKey;
 import io.weir.state.keyed.EntryBatch;
@@ -99,7 +101,7 @@ public final class PaneTable {
 
   /** Like {@link StateTable#getValue}. After a rescaling, the key may be on any level. */
   public boolean getValue(long pane, StateKey key, ByteWriter value) {
-    boolean found = unpacked.getValue(pane, key, value);
+    boolean found = readValue(unpacked, pane, key, value);
     if (pane >= firstPackedStart) {
       for (int level = 1; level < levels.size() && (holdsLists || !found); level++) {
         found |= getValue(level, pane, key, value);
@@ -109,7 +111,13 @@ public final class PaneTable {
   }
 
   private boolean getValue(int level, long pane, StateKey key, ByteWriter value) {
-    return getTable(level).getValue(getNamespace(level, pane), getKey(level, pane, key), value);
+    return readValue(getTable(level), getNamespace(level, pane), getKey(level, pane, key), value);
+  }
+
+  private boolean readValue(StateTable table, long namespace, StateKey key, ByteWriter value) {
+    return holdsLists
+        ? table.readList(namespace, key, Times.UNKNOWN, LargeValueBudget::reserveBytes, value)
+        : table.getValue(namespace, key, value);
   }
 
   /** Merges into each key's value on one level. Unpacking yields the key's others. */

@@ -28,14 +28,19 @@ interface Panes {
     getTables().forEach(table -> table.unpacked.removeNamespacesBelow(limit));
   }
 
-  /** Forgets the loaded entries. */
-  void startKey();
+  /** Forgets the loaded entries, and deletes what has been spilled for them. */
+  void releaseKey();
 
-  /** Loads what the current key has in one pane. */
-  void loadEntry(int port, ByteReader value);
+  /** Loads what the current key has in one pane, or a part of that list. */
+  void loadEntry(int port, StateKey key, ByteReader value);
 
   /** Returns the number of function calls that the loaded entries need. */
   long finishKey(StateKey key);
+
+  /** Takes a short step towards one of those calls. Returns true once that call can be made. */
+  default boolean prepareCall(long callIndex) {
+    return true;
+  }
 
   /** Makes one of those calls. An index means the same call after a restore. */
   void callFunction(Window window, long callIndex, KeyedContext<Object, Object> context);

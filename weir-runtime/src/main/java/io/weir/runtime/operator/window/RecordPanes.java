@@ -11,18 +11,20 @@ import io.weir.api.graph.Operation;
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Codec;
+import io.weir.codec.Codecs;
 import io.weir.protocol.format.FormatVersion;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.keyed.KeyedSetup;
-import io.weir.runtime.operator.window.SegmentMerge.EncodedRecord;
+import io.weir.runtime.operator.window.SegmentMerge.SegmentRecords;
+import io.weir.runtime.plan.StateCatalog;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
+import io.weir.state.checkpoint.JobStorage;
 import io.weir.state.keyed.EntryBatch;
+import io.weir.state.memory.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +46,10 @@ abstract sealed class RecordPanes implements Panes {
 
     @Override
     public void callFunction(Window window, long callIndex, KeyedContext<Object, Object> context) {
-      function.processWindow(
-          window, decodeRecords(0, loaded.get(0)), decodeRecords(1, loaded.get(1)), context);
+      List<Object> left = decodeRecords(0, loaded.get(0));
+      List<Object> right = ports.size() == 1 ? new ArrayList<>() : decodeRecords(1, loaded.get(1));
+      loaded.forEach(List::clear);
+      function.processWindow(window, left, right, context);
     }
   }
 
@@ -55,6 +59,11 @@ abstract sealed class RecordPanes implements Panes {
 
     private final JoinFunction<Object, Object, Object> function;
     private final List<RecordSegments> segments;
+    private final JobStorage storage;
+
+    /** By port, the loaded key's references to its segments. */
+    private final List<List<byte[]>> references = List.of(new ArrayList<>(), new ArrayList<>());
+
     private @Nullable Side left;
     private @Nullable Side right;
 
@@ -62,54 +71,66 @@ abstract sealed class RecordPanes implements Panes {
     private interface Side {
       long getRecordCount();
 
+      /** Returns true once {@link #getRecord} can return that record. */
+      default boolean seekRecord(long recordIndex) {
+        return true;
+      }
+
       Object getRecord(long recordIndex);
+
+      default void releaseBlobs() {}
     }
 
     /** The records of a key's own lists and of its segments, in one order. */
     private final class MergedSide implements Side {
       final Codec<Object> codec;
       final SegmentMerge merge;
-      final long recordCount;
       long decodedIndex = -1;
       @Nullable Object decodedRecord;
 
-      MergedSide(int port, StateKey key, List<Element> ownElements, List<Element> references) {
+      MergedSide(int port, StateKey key, List<byte[]> references) {
         codec = ports.get(port).codec;
-        List<EncodedRecord> ownRecords =
-            ownElements.stream().map(this::splitElement).sorted(EncodedRecord.ORDER).toList();
+        var ownRecords =
+            new SegmentRecords(
+                new SortedRecords(loaded.get(port), codec, _ -> {}),
+                loaded.get(port).stream().mapToLong(list -> list.length).sum());
         merge =
             new SegmentMerge(
                 references.size() + 1,
                 index ->
                     index == 0 ? ownRecords : readRecords(port, key, references.get(index - 1)),
+                storage::createBlob,
                 MERGE_BUFFER_BYTES);
-        recordCount = merge.countRecords();
       }
 
       @Override
       public long getRecordCount() {
-        return recordCount;
+        return merge.countRecords();
+      }
+
+      @Override
+      public boolean seekRecord(long recordIndex) {
+        return merge.seekRecord(recordIndex);
       }
 
       @Override
       public Object getRecord(long recordIndex) {
         if (recordIndex != decodedIndex) {
-          decodedRecord = codec.fromBytes(merge.readValue(recordIndex));
+          decodedRecord = codec.fromBytes(merge.getValue());
           decodedIndex = recordIndex;
         }
         return requireNonNull(decodedRecord);
       }
 
-      private EncodedRecord splitElement(Element element) {
-        var input = new ByteReader(element.value());
-        var _ = codec.readValue(input);
-        byte[] value = Arrays.copyOf(element.value(), input.getPosition());
-        return new EncodedRecord(element.timestamp(), input.readBytes(input.getRemaining()), value);
+      @Override
+      public void releaseBlobs() {
+        merge.releaseBlobs();
       }
 
-      private List<EncodedRecord> readRecords(int port, StateKey key, Element reference) {
-        ByteReader list = segments.get(port).readSegment(key, reference.value());
-        return new SortedSegment(list.readBytes(list.getRemaining()));
+      private SegmentRecords readRecords(int port, StateKey key, byte[] reference) {
+        ByteReader list = segments.get(port).readSegment(key, reference);
+        byte[] bytes = list.readBytes(list.getRemaining());
+        return new SegmentRecords(new SortedSegment(bytes), bytes.length);
       }
     }
 
@@ -120,7 +141,7 @@ abstract sealed class RecordPanes implements Panes {
     private final class ConcatenatedSide implements Side {
       final int port;
       final StateKey key;
-      final List<Element> references;
+      final List<byte[]> references;
       final List<Object> ownRecords;
 
       /** The index of each segment's first record. */
@@ -130,17 +151,17 @@ abstract sealed class RecordPanes implements Panes {
       int blockIndex = -1;
       List<Object> block = List.of();
 
-      ConcatenatedSide(
-          int port, StateKey key, List<Element> ownElements, List<Element> references) {
+      ConcatenatedSide(int port, StateKey key, List<byte[]> references) {
         this.port = port;
         this.key = key;
         this.references = references;
-        ownRecords = decodeRecords(port, ownElements);
+        ownRecords = decodeRecords(port, loaded.get(port));
         starts = new long[references.size()];
         recordCount = ownRecords.size();
         for (int index = 0; index < starts.length; index++) {
           starts[index] = recordCount;
-          recordCount += readSegment(index).size();
+          byte[] segment = readSegment(index);
+          recordCount += Entry.countElements(segment, 0, segment.length);
         }
       }
 
@@ -159,14 +180,14 @@ abstract sealed class RecordPanes implements Panes {
             || recordIndex >= starts[blockIndex] + block.size()) {
           int found = Arrays.binarySearch(starts, recordIndex);
           blockIndex = found >= 0 ? found : -found - 2;
-          block = decodeRecords(port, readSegment(blockIndex));
+          block = decodeRecords(port, List.of(readSegment(blockIndex)));
         }
         return block.get((int) (recordIndex - starts[blockIndex]));
       }
 
-      private List<Element> readSegment(int index) {
-        byte[] reference = references.get(index).value();
-        var elements = new ArrayList<Element>();
+      private byte[] readSegment(int index) {
+        byte[] reference = references.get(index);
+        var elements = new ByteWriter();
         ports
             .get(port)
             .visitRecords(
@@ -175,15 +196,16 @@ abstract sealed class RecordPanes implements Panes {
                   if (RecordSegments.isOrdered(reference)) {
                     var _ = input.readVarInt();
                   }
-                  elements.add(new Element(timestamp, input.readBytes(input.getRemaining())));
+                  writeElement(timestamp, input, elements);
                 });
-        return elements;
+        return elements.toByteArray();
       }
     }
 
     Joined(KeyedSetup setup, Operation.JoinWindows<Object, Object, Object> operation) {
       super(setup, operation.windows());
       function = operation.function();
+      storage = setup.context().storage();
       segments =
           List.of(
               new RecordSegments(setup, 0, ports.get(0)),
@@ -203,10 +225,34 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     @Override
-    public void startKey() {
-      super.startKey();
+    public void releaseKey() {
+      super.releaseKey();
+      references.forEach(List::clear);
+      if (left != null) {
+        left.releaseBlobs();
+      }
+      if (right != null) {
+        right.releaseBlobs();
+      }
       left = null;
       right = null;
+    }
+
+    @Override
+    byte[] copyRecords(int port, ByteReader list) {
+      var records = new ByteWriter(list.getRemaining());
+      ports
+          .get(port)
+          .visitRecords(
+              list,
+              (timestamp, value) -> {
+                if (timestamp == RecordSegments.REFERENCE) {
+                  references.get(port).add(value.readBytes(value.getRemaining()));
+                } else {
+                  writeElement(timestamp, value, records);
+                }
+              });
+      return records.toByteArray();
     }
 
     @Override
@@ -216,7 +262,15 @@ abstract sealed class RecordPanes implements Panes {
       }
       left = createSide(0, key);
       right = createSide(1, key);
+      loaded.forEach(List::clear);
       return Math.multiplyExact(left.getRecordCount(), right.getRecordCount());
+    }
+
+    @Override
+    public boolean prepareCall(long callIndex) {
+      long rightCount = requireNonNull(right).getRecordCount();
+      return requireNonNull(left).seekRecord(callIndex / rightCount)
+          && right.seekRecord(callIndex % rightCount);
     }
 
     @Override
@@ -229,49 +283,42 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     private Side createSide(int port, StateKey key) {
-      Map<Boolean, List<Element>> groups =
-          loaded.get(port).stream()
-              .collect(
-                  Collectors.partitioningBy(
-                      element -> element.timestamp() == RecordSegments.REFERENCE));
-      List<Element> references =
-          requireNonNull(groups.get(true)).stream().sorted(REFERENCE_ORDER).toList();
-      List<Element> ownElements = requireNonNull(groups.get(false));
-      return !references.isEmpty()
-              && references.stream().allMatch(element -> RecordSegments.isOrdered(element.value()))
-          ? new MergedSide(port, key, ownElements, references)
-          : new ConcatenatedSide(port, key, ownElements, references);
+      List<byte[]> sorted = references.get(port);
+      sorted.sort(Arrays::compare);
+      return !sorted.isEmpty() && sorted.stream().allMatch(RecordSegments::isOrdered)
+          ? new MergedSide(port, key, sorted)
+          : new ConcatenatedSide(port, key, sorted);
+    }
+
+    private static void writeElement(long timestamp, ByteReader value, ByteWriter list) {
+      list.writeVarInt(Long.BYTES + value.getRemaining());
+      list.writeLong(timestamp);
+      list.writeBytes(value.getArray(), value.getPosition(), value.getRemaining());
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
-  record Element(long timestamp, byte[] value) {}
+  /** For all panes and ports of a key. A call holds its lists once encoded and once decoded. */
+  private static final long MAX_LOADED_BYTES =
+      Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / 4);
 
-  /** The element's position follows {@code valueLength} bytes. Format 4 has stored none. */
-  private record DecodedElement(Element element, Object value, int valueLength) {
-    /** Independent of the order of arrival. The value decides only between equal positions. */
-    int compareOrder(DecodedElement other) {
-      if (element.timestamp() != other.element.timestamp()) {
-        return Long.compare(element.timestamp(), other.element.timestamp());
-      }
-      byte[] left = element.value();
-      byte[] right = other.element.value();
-      int order =
-          Arrays.compareUnsigned(
-              left, valueLength, left.length, right, other.valueLength, right.length);
-      return order != 0 ? order : Arrays.compare(left, right);
-    }
-  }
+  /** What an element counts toward that limit beside its encoding, since it becomes an object. */
+  private static final int ELEMENT_OVERHEAD_BYTES = 12;
 
-  private static final Comparator<Element> REFERENCE_ORDER =
-      Comparator.comparing(Element::value, Arrays::compare);
+  private static final int MAX_PRINTED_KEY_LENGTH = 100;
 
   final List<RecordLists> ports;
-  final List<List<Element>> loaded = List.of(new ArrayList<>(), new ArrayList<>());
+
+  /** By port, the parts of the current key's lists. */
+  final List<List<byte[]>> loaded = List.of(new ArrayList<>(), new ArrayList<>());
+
+  private final KeyedSetup setup;
+  private long loadedBytes;
+  private long loadedElementCount;
   private ByteWriter buffer = new ByteWriter();
   private final ByteReader reader = new ByteReader();
 
   RecordPanes(KeyedSetup setup, Windows.Aligned windows) {
+    this.setup = setup;
     ports =
         IntStream.range(0, setup.getPortCount())
             .mapToObj(
@@ -321,31 +368,49 @@ abstract sealed class RecordPanes implements Panes {
   }
 
   @Override
-  public void startKey() {
+  public void releaseKey() {
     loaded.forEach(List::clear);
+    loadedBytes = 0;
+    loadedElementCount = 0;
   }
 
   @Override
-  public final void loadEntry(int port, ByteReader list) {
-    List<Element> elements = loaded.get(port);
-    ports
-        .get(port)
-        .visitRecords(
-            list,
-            (timestamp, value) ->
-                elements.add(new Element(timestamp, value.readBytes(value.getRemaining()))));
+  public final void loadEntry(int port, StateKey key, ByteReader list) {
+    loadedBytes += list.getRemaining();
+    loadedElementCount +=
+        Entry.countElements(
+            list.getArray(), list.getPosition(), list.getPosition() + list.getRemaining());
+    long sizeBytes = loadedBytes + ELEMENT_OVERHEAD_BYTES * loadedElementCount;
+    if (sizeBytes > MAX_LOADED_BYTES) {
+      loaded.forEach(List::clear);
+      throw new IllegalStateException(
+          "cannot read a list of key=%s in the window with endMillis=%d, with at least elementCount=%d and sizeBytes=%d: with %d bytes more for each element, it exceeds maxReadBytes=%d, a quarter of the heap up to 2 GiB; raise --worker-memory, or aggregate the records"
+              .formatted(
+                  describeKey(key),
+                  setup.context().record().timestamp + 1,
+                  loadedElementCount,
+                  loadedBytes,
+                  ELEMENT_OVERHEAD_BYTES,
+                  MAX_LOADED_BYTES));
+    }
+    LargeValueBudget.reserveBytes((int) sizeBytes);
+    loaded.get(port).add(copyRecords(port, list));
   }
 
-  final List<Object> decodeRecords(int port, List<Element> elements) {
-    var decoded = new ArrayList<DecodedElement>(elements.size());
-    for (Element element : elements) {
-      var input = new ByteReader(element.value());
-      Object value = ports.get(port).codec.readValue(input);
-      decoded.add(new DecodedElement(element, value, input.getPosition()));
-    }
-    decoded.sort(DecodedElement::compareOrder);
-    var records = new ArrayList<>(decoded.size());
-    decoded.forEach(element -> records.add(element.value()));
-    return records;
+  /** Returns the elements of {@code list} that are records. */
+  byte[] copyRecords(int port, ByteReader list) {
+    return list.readBytes(list.getRemaining());
+  }
+
+  final List<Object> decodeRecords(int port, List<byte[]> lists) {
+    return SortedRecords.decodeLists(lists, ports.get(port).codec);
+  }
+
+  private String describeKey(StateKey key) {
+    String text =
+        Codecs.forType(StateCatalog.getKey(setup.node(), 0).type())
+            .readValue(new ByteReader().wrapRange(key.array, key.offset, key.length))
+            .toString();
+    return text.substring(0, Math.min(text.length(), MAX_PRINTED_KEY_LENGTH));
   }
 }

@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
- * A segment of format 5 in {@link EncodedRecord#ORDER}. A merge reads a segment again for each part
- * that it buffers, so {@link #get} runs only the steps of a quicksort that its index needs.
+ * A segment of format 5 in {@link EncodedRecord#ORDER}. A merge first reads only the first and the
+ * last record, so {@link #get} runs only the steps of a quicksort that its index needs.
  */
 final class SortedSegment extends AbstractList<EncodedRecord> {
   private final byte[] bytes;

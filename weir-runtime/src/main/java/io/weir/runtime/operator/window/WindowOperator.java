@@ -194,6 +194,7 @@ final class WindowOperator implements Operator {
 
   @Override
   public void close() {
+    panes.releaseKey();
     discardSpeculation();
   }
 

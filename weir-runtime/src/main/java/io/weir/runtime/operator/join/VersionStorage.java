@@ -9,11 +9,15 @@ import io.weir.runtime.operator.keyed.DerivedKey;
 import io.weir.runtime.record.Times;
 import io.weir.state.ScratchBuffers;
 import io.weir.state.StateKey;
+import io.weir.state.file.StoredKey;
 import io.weir.state.keyed.KeyedStore;
 import io.weir.state.keyed.StateTable;
+import io.weir.state.memory.Entry;
+import io.weir.state.memory.EntryCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,9 @@ final class VersionStorage {
 
   /** Part of the stored format. Earlier releases stored each value as one part. */
   static final int VALUE_PART_BYTES = 256 << 10;
+
+  private static final int KEY_BATCH_BYTES = 256 << 10;
+  private static final int KEY_OVERHEAD_BYTES = 64;
 
   private final StateTable firstSegments;
   private final StateTable laterSegments;
@@ -216,6 +223,29 @@ final class VersionStorage {
   void visitKeys(Consumer<StateKey> visitor) {
     firstSegments.visitKeys(0, visitor);
     indexes.visitKeys(0, visitor);
+  }
+
+  /**
+   * Passes each key that matches {@code filter} to {@code action}, after which it must not match.
+   * Only {@code action} may write. That ends a cursor, so it takes the keys in batches.
+   */
+  void updateKeys(Predicate<StateKey> filter, Consumer<StateKey> action) {
+    for (StateTable table : List.of(firstSegments, indexes)) {
+      var keys = new ArrayList<StateKey>();
+      do {
+        EntryCursor cursor = table.openPartCursor(0, keys.isEmpty() ? null : keys.getLast(), 1);
+        keys.clear();
+        long heapBytes = 0;
+        while (heapBytes < KEY_BATCH_BYTES && cursor.readEntry() instanceof Entry entry) {
+          if ((keys.isEmpty() || Entry.compareKeys(keys.getLast(), entry.key) != 0)
+              && filter.test(entry.key)) {
+            keys.add(StoredKey.copyKey(entry.key).toStateKey());
+            heapBytes += KEY_OVERHEAD_BYTES + entry.key.length;
+          }
+        }
+        keys.forEach(action);
+      } while (!keys.isEmpty());
+    }
   }
 
   /** Adds versions to {@code batch}, oldest first. Returns true if they reach {@code sizeBytes}. */

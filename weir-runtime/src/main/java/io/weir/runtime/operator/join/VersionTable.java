@@ -9,7 +9,6 @@ import io.weir.runtime.record.RecordCursor;
 import io.weir.state.StateKey;
 import io.weir.state.keyed.KeyedStore;
 import java.lang.ref.SoftReference;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -174,15 +173,9 @@ final class VersionTable {
    * call.
    */
   void applyResets(TimeResets resets) {
-    var affected = new ArrayList<StateKey>();
-    storage.visitKeys(
-        key -> {
-          var history = new VersionHistory(key, storage);
-          if (history.isAffectedBy(resets)) {
-            affected.add(history.key);
-          }
-        });
-    affected.forEach(key -> new VersionHistory(key, storage).applyResets(resets));
+    storage.updateKeys(
+        key -> new VersionHistory(key, storage).isAffectedBy(resets),
+        key -> new VersionHistory(key, storage).applyResets(resets));
   }
 
   /** Scans the table. */

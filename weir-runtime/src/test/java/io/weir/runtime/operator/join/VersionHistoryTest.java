@@ -24,7 +24,9 @@ import io.weir.state.keyed.KeyedStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -73,6 +75,37 @@ final class VersionHistoryTest {
           history.removeVersions(1, VERSION_COUNT, version -> version.origin == 1);
 
           assertThat(history.estimateHeapBytes()).isEqualTo(unloadedBytes);
+        });
+  }
+
+  @Test
+  void updatesTheMatchingKeysInBatches() throws IOException {
+    int keyCount = 3000;
+    int keyBytes = 1000;
+    runWithStorage(
+        storage -> {
+          var version = new Version(1, 1, 0, new ByteReader(new byte[1]));
+          for (int index = 0; index < keyCount; index++) {
+            byte[] bytes = ByteBuffer.allocate(keyBytes).putInt(index).array();
+            var key = new StateKey().wrapRange(index / 2 * 0x9E3779B97F4A7C15L, bytes, 0, keyBytes);
+            storage.appendVersion(key, VersionStorage.FIRST_START, version);
+          }
+          var pendingIndexes = new HashSet<Integer>();
+          var updatedIndexes = new ArrayList<Integer>();
+
+          storage.updateKeys(
+              key -> {
+                int index = ByteBuffer.wrap(key.array).getInt(key.offset);
+                return index % 3 > 0 && pendingIndexes.add(index);
+              },
+              key -> {
+                assertThat(pendingIndexes.size() * keyBytes).isLessThan(1 << 19);
+                updatedIndexes.add(ByteBuffer.wrap(key.array).getInt(key.offset));
+                pendingIndexes.remove(updatedIndexes.getLast());
+                storage.appendVersion(key, VersionStorage.FIRST_START, version);
+              });
+
+          assertThat(updatedIndexes).hasSize(keyCount / 3 * 2).doesNotHaveDuplicates();
         });
   }
 

@@ -1,11 +1,12 @@
 # A window join fires slowly for a hot key with shuffled timestamps
 
-- **Found by** a measurement of [the merge of its segments](hot-key-window-join-order.md). **Open.**
-- **Symptom.** Once the segments whose timestamps overlap exceed 1/128 of the heap, the time of a firing grows with the square of their size. The pairs are complete and in order.
-- **Cause.** `SegmentMerge` buffers a share of each overlapping segment, and reads the whole segment again for the next share. More segments mean smaller shares.
-- **Partial fix.** Each read had allocated and sorted all records. `SortedSegment` keeps them encoded, and runs only the steps of a quicksort that the share needs. The number of reads is unchanged, and records with equal timestamps gain nothing.
-- **Not tried.** Storing each segment in sorted blocks, which changes the format or writes state during a firing.
-- **Test.** `SortedSegmentTest`, and an expected failure in `SegmentReadCountTest`.
+- **Found by** a measurement of [the merge of its segments](hot-key-window-join-order.md).
+- **Symptom.** Once the segments whose timestamps overlap exceeded 1/128 of the heap, the time of a firing grew with the square of their size. The pairs were complete and in order.
+- **Cause.** `SegmentMerge` buffered a share of each overlapping segment, and read the whole segment again for the next share. More segments meant smaller shares.
+- **Failed attempt.** Sorting only the part of a segment that a share needs made each read cheaper, but not their number smaller.
+- **Fix.** If the overlapping segments exceed the buffer, groups of them are merged to runs on the local disk, as in an external sort. The sort, and the search for a restored call, take short steps between which checkpoints pass. No format changes.
+- **Test.** `SegmentMergeTest`.
+- **Cost.** Such a key needs its size in local disk space while it fires, and a restore sorts it again.
 
 CPU time from the first to the last call for one key, in the test driver with a heap of 2.5 GB. Each is one run on a shared machine.
 

@@ -5,7 +5,6 @@ import io.weir.codec.json.Json;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +22,6 @@ record StagedRow(String json, List<String> columnNames, String typeTags) {
   private static final char LONG_TAG = '\n';
   private static final char OTHER_TAG = ' ';
 
-  record FieldNames(List<String> names) {}
-
   static String createTypeTags(TableMapping mapping) {
     var tags = new StringBuilder();
     for (RecordComponent component : mapping.type().getRecordComponents()) {
@@ -35,56 +32,6 @@ record StagedRow(String json, List<String> columnNames, String typeTags) {
       }
     }
     return tags.toString();
-  }
-
-  static List<StagedRow> parseChunk(byte[] chunk) {
-    TableWriter.checkVersion("staged output", chunk[0]);
-    String text = new String(chunk, 1, chunk.length - 1, StandardCharsets.UTF_8);
-    var rows = new ArrayList<StagedRow>();
-    var quotedNames = new StringBuilder();
-    String decodedText = "";
-    List<String> names = List.of();
-    int start = 0;
-    int depth = 0;
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (character == '"') {
-        int stringStart = index;
-        index = JsonText.findClosingQuote(text, index);
-        if (depth == 1 && text.charAt(index + 1) == ':') {
-          quotedNames.append(',').append(text, stringStart, index + 1);
-        }
-      } else if (character == '{') {
-        depth++;
-      } else if (character == '}' && --depth == 0) {
-        if (!decodedText.contentEquals(quotedNames)) {
-          decodedText = quotedNames.toString();
-          names = decodeNames(decodedText.substring(Math.min(1, decodedText.length())));
-        }
-        int commaIndex = text.indexOf(',', index);
-        rows.add(
-            new StagedRow(
-                text.substring(start, index + 1), names, text.substring(index + 1, commaIndex)));
-        quotedNames.setLength(0);
-        start = commaIndex + 1;
-      }
-    }
-    return rows;
-  }
-
-  /** Splits {@code rows} into runs of at most {@code maxRowCount} with equal columns. */
-  static List<List<StagedRow>> splitRows(List<StagedRow> rows, int maxRowCount) {
-    var batches = new ArrayList<List<StagedRow>>();
-    int start = 0;
-    for (int end = 1; end <= rows.size(); end++) {
-      if (end == rows.size()
-          || end - start == maxRowCount
-          || !rows.get(end).hasColumnsOf(rows.get(start))) {
-        batches.add(rows.subList(start, end));
-        start = end;
-      }
-    }
-    return batches;
   }
 
   boolean hasColumnsOf(StagedRow other) {
@@ -101,10 +48,6 @@ record StagedRow(String json, List<String> columnNames, String typeTags) {
       }
     }
     return types;
-  }
-
-  private static List<String> decodeNames(String quotedNames) {
-    return decodeJson(FieldNames.class, "{\"names\":[" + quotedNames + "]}").names();
   }
 
   /** Decodes JSON that this connector or its query has produced. */

@@ -26,6 +26,11 @@ final class TableWriter implements SinkWriter {
   /** The time for repeated updates of one row in one transaction is quadratic in their count. */
   private static final int MAX_TRANSACTION_BYTES = 512 * 1024;
 
+  /** A request's rows are held as objects, as one string and as the driver's bytes. */
+  private static final int HEAP_BYTES_PER_REQUEST_BYTE = 8;
+
+  private static final int MIN_REQUEST_BYTES = 16 * 1024;
+
   /**
    * Aborts the transaction, by reading an undefined setting, if the table's types differ from those
    * in a description. It follows the inserts, since none of their locks excludes ALTER TYPE.
@@ -40,6 +45,7 @@ final class TableWriter implements SinkWriter {
   private final TableMapping mapping;
   private final StatementLimit limit;
   private final ProgressTable progress;
+  private final long maxRequestBytes;
   private final UUID writerId = UUID.randomUUID();
   private String description;
   private TableCatalog catalog;
@@ -47,10 +53,11 @@ final class TableWriter implements SinkWriter {
   private long publishedSequence;
 
   /** The rows of the whole chunks after {@code previousSequence}, up to {@code lastSequence}. */
-  private record Transaction(List<StagedRow> rows, long previousSequence, long lastSequence) {}
+  private record Transaction(Iterable<StagedRow> rows, long previousSequence, long lastSequence) {}
 
-  private TableWriter(Session session, TableMapping mapping, StatementLimit limit)
+  private TableWriter(Session session, TableMapping mapping, StatementLimit limit, long memoryBytes)
       throws SQLException {
+    maxRequestBytes = Math.max(MIN_REQUEST_BYTES, memoryBytes / HEAP_BYTES_PER_REQUEST_BYTE);
     this.session = session;
     this.mapping = mapping;
     this.limit = limit;
@@ -72,7 +79,7 @@ final class TableWriter implements SinkWriter {
     try {
       Session session = database.openSession();
       try {
-        var writer = new TableWriter(session, mapping, limit);
+        var writer = new TableWriter(session, mapping, limit, context.memoryBytes());
         writer.publishedSequence =
             writer.progress.claimShard(context, shard, claim, writer.writerId);
         return writer;
@@ -105,9 +112,13 @@ final class TableWriter implements SinkWriter {
     long byteCount = 0;
     try {
       for (byte[] chunk : chunks) {
-        List<StagedRow> chunkRows = StagedRow.parseChunk(chunk);
+        boolean oversized = chunk.length > maxRequestBytes;
+        var chunkRows = new ArrayList<StagedRow>();
+        if (!oversized) {
+          new ChunkRows(chunk).forEachRemaining(chunkRows::add);
+        }
         if (!rows.isEmpty()
-            && (byteCount + chunk.length > MAX_TRANSACTION_BYTES
+            && (byteCount + chunk.length > Math.min(MAX_TRANSACTION_BYTES, maxRequestBytes)
                 || rows.size() + chunkRows.size() > limit.getRowCount()
                 || !chunkRows.getLast().hasColumnsOf(rows.getFirst()))) {
           publishRows(new Transaction(rows, previousSequence, sequence), null);
@@ -115,11 +126,19 @@ final class TableWriter implements SinkWriter {
           rows = new ArrayList<>();
           byteCount = 0;
         }
-        rows.addAll(chunkRows);
-        byteCount += chunk.length;
         sequence++;
+        if (oversized) {
+          publishRows(
+              new Transaction(() -> new ChunkRows(chunk), previousSequence, sequence), null);
+          previousSequence = sequence;
+        } else {
+          rows.addAll(chunkRows);
+          byteCount += chunk.length;
+        }
       }
-      publishRows(new Transaction(rows, previousSequence, sequence), null);
+      if (!rows.isEmpty()) {
+        publishRows(new Transaction(rows, previousSequence, sequence), null);
+      }
     } catch (SQLException exception) {
       if (Database.isRowRefusal(exception)) {
         throw new RecordRefusedException(
@@ -133,7 +152,7 @@ final class TableWriter implements SinkWriter {
   public void publishAcceptedRecords(byte[] chunk, long sequence, RecordDiverter diverter)
       throws IOException {
     try {
-      publishRows(new Transaction(StagedRow.parseChunk(chunk), sequence - 1, sequence), diverter);
+      publishRows(new Transaction(() -> new ChunkRows(chunk), sequence - 1, sequence), diverter);
     } catch (SQLException exception) {
       throw Database.translateError(catalog.table(), exception);
     }
@@ -203,31 +222,32 @@ final class TableWriter implements SinkWriter {
             transaction.previousSequence(),
             catalog.table(),
             description);
-    List<List<StagedRow>> batches = StagedRow.splitRows(transaction.rows(), limit.getRowCount());
+    RowBatches batches = splitRows(transaction.rows());
+    List<StagedRow> firstBatch = batches.takeBatch();
     long startNanos = System.nanoTime();
     boolean advanced;
     try {
-      if (batches.size() == 1 && diverter == null && session.sendsOneRequest()) {
-        String sql = lock + createInsert(transaction.rows(), advance);
+      if (!batches.hasNext() && diverter == null && session.sendsOneRequest()) {
+        String sql = lock + createInsert(firstBatch, advance);
         var requestParameters = new ArrayList<>(parameters);
-        requestParameters.add(createArray(transaction.rows()));
+        requestParameters.add(createArray(firstBatch));
         if (catalog.hasCompositeType()) {
           sql += "; " + CHECK_TYPES;
           requestParameters.addAll(List.of(catalog.table(), description));
         }
         advanced = !session.executeTransaction(sql, requestParameters.toArray()).isEmpty();
       } else {
-        advanced = insertBatches(lock + advance, parameters, batches, diverter);
+        advanced = insertBatches(lock + advance, parameters, firstBatch, batches, diverter);
       }
     } catch (SQLException exception) {
       if (Database.isPossibleTimeout(exception)) {
-        limit.recordTimeout(Math.min(transaction.rows().size(), limit.getRowCount()));
+        limit.recordTimeout(batches.getLargestRowCount());
       }
       throw exception;
     }
     if (advanced) {
       limit.recordCommit(
-          (System.nanoTime() - startNanos) / 1e6 / transaction.rows().size(),
+          (System.nanoTime() - startNanos) / 1e6 / batches.getTakenRowCount(),
           session.getStatementTimeoutMillis());
     }
     return advanced;
@@ -237,7 +257,8 @@ final class TableWriter implements SinkWriter {
   private boolean insertBatches(
       String condition,
       List<Object> parameters,
-      List<List<StagedRow>> batches,
+      List<StagedRow> firstBatch,
+      RowBatches laterBatches,
       @Nullable RecordDiverter diverter)
       throws SQLException, IOException {
     try {
@@ -248,7 +269,7 @@ final class TableWriter implements SinkWriter {
         return false;
       }
       var refused = new ArrayList<RefusedRecord>();
-      for (List<StagedRow> batch : batches) {
+      for (var batch = firstBatch; !batch.isEmpty(); batch = laterBatches.takeBatch()) {
         if (diverter == null) {
           insertRows(batch);
         } else {
@@ -300,12 +321,13 @@ final class TableWriter implements SinkWriter {
   }
 
   /** Returns {@code error} as a data error if the conversion of {@code rows} alone repeats it. */
-  private SQLException classifyError(SQLException error, List<StagedRow> rows) {
+  private SQLException classifyError(SQLException error, Iterable<StagedRow> rows) {
     if (!Database.isPossibleInputError(error)) {
       return error;
     }
     try {
-      for (List<StagedRow> batch : StagedRow.splitRows(rows, limit.getRowCount())) {
+      for (RowBatches batches = splitRows(rows); batches.hasNext(); ) {
+        List<StagedRow> batch = batches.takeBatch();
         session.executeSql(
             "SELECT count(converted.*) FROM " + createStatements(batch).createRelation("?"),
             createArray(batch));
@@ -316,6 +338,10 @@ final class TableWriter implements SinkWriter {
           ? new SQLException(exception.getMessage(), "22P02", exception)
           : exception;
     }
+  }
+
+  private RowBatches splitRows(Iterable<StagedRow> rows) {
+    return new RowBatches(rows, limit.getRowCount(), maxRequestBytes);
   }
 
   private void insertRows(List<StagedRow> rows) throws SQLException {

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class AsyncMapTest {
@@ -82,6 +83,43 @@ final class AsyncMapTest {
       available.set(true);
       driver.finishInput();
       assertThat(sortByKey(driver.readOutput("output", Item.class))).isEqualTo(sortByKey(expected));
+    }
+  }
+
+  /** The driver's tasks share 256 MiB. A list has no codec, so its size is unknown. */
+  @ParameterizedTest
+  @CsvSource({"10, false, 320, 320", "1000000, false, 21, 300", "10, true, 20, 20"})
+  void limitsTheBytesOfResultsBehindASlowCall(
+      int resultLength, boolean isList, int minCallCount, int maxCallCount) {
+    String text = "x".repeat(resultLength);
+    var callCount = new AtomicInteger();
+    AsyncFunction<Item, Object> function =
+        (item, _) -> {
+          callCount.incrementAndGet();
+          return item.number() == 0 && !available.get()
+              ? CompletableFuture.failedFuture(new IOException("unavailable"))
+              : CompletableFuture.completedFuture(isList ? List.of(text) : text);
+        };
+    var options =
+        AsyncOptions.of(20, Duration.ofSeconds(30))
+            .withBackoff(Duration.ofHours(1), Duration.ofHours(1));
+    Job job =
+        (graph, _) ->
+            writeItems(
+                readItems(graph, "items")
+                    .keyBy(String.class, Item::key)
+                    .mapAsync("calls", Object.class, function, options)
+                    .map(Item.class, _ -> ITEM),
+                "output");
+    available.set(false);
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInput("items", LongStream.range(0, 400).mapToObj(n -> new Item("a", n)).toArray());
+      assertThat(driver.readOutput("output", Item.class)).isEmpty();
+      assertThat(callCount.get()).isBetween(minCallCount, maxCallCount);
+
+      available.set(true);
+      driver.advanceClock(Duration.ofHours(2));
+      assertThat(driver.readOutput("output", Item.class)).hasSize(400);
     }
   }
 

@@ -42,8 +42,16 @@ public final class AsyncOperator implements Operator {
   /** Those of the first records of {@code inputs}. */
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
 
-  private final int maxCallCount;
+  /** Have a result that is not measured yet, or that was emitted. */
+  private final ArrayDeque<Call> unmeasuredCalls = new ArrayDeque<>();
+
+  private final ResultSizes resultSizes = new ResultSizes();
+  private final int concurrency;
   private final long maxWaitingBytes;
+
+  /** The calls whose result counts in {@code callBytes}, and no longer against the concurrency. */
+  private int measuredCount;
+
   private long callBytes;
   private long inputTime = Times.UNKNOWN;
 
@@ -55,8 +63,14 @@ public final class AsyncOperator implements Operator {
     output = new Emitter(context.record(), setup.targets());
     TimeResets resets = setup.findTimeResets();
     inputs = new PendingInputs(context, records -> stampRule.apply(resets.limitLogTimes(records)));
-    runner = new CallRunner(context, map.function(), map.options(), setup.createValueCodec(0));
-    maxCallCount = MAX_CALLS_PER_CONCURRENCY * map.options().concurrency();
+    runner =
+        new CallRunner(
+            context,
+            map.function(),
+            map.options(),
+            setup.createValueCodec(0),
+            unmeasuredCalls::add);
+    concurrency = map.options().concurrency();
     maxWaitingBytes = context.readMaxWaitingBytes();
   }
 
@@ -94,7 +108,9 @@ public final class AsyncOperator implements Operator {
   @Override
   public boolean runPendingWork() {
     boolean worked = runner.advanceCalls();
-    for (int count = 0; count < RECORDS_PER_CALL && (emitResult() || startNextCall()); count++) {
+    for (int count = 0;
+        count < RECORDS_PER_CALL && (emitResult() || startNextCall() || measureResult());
+        count++) {
       worked = true;
       if (signals.mustYield()) {
         break;
@@ -155,10 +171,30 @@ public final class AsyncOperator implements Operator {
     runner.close();
   }
 
+  /** A call that waits for a retry counts too, so that an outage admits no further records. */
   private boolean canStartCall() {
-    return runner.hasCapacity()
-        && calls.size() < maxCallCount
+    return calls.size() - measuredCount < concurrency && hasMemoryForCall();
+  }
+
+  private boolean hasMemoryForCall() {
+    return calls.size() < MAX_CALLS_PER_CONCURRENCY * concurrency
         && (calls.isEmpty() || callBytes < context.memoryBytes());
+  }
+
+  /** Measures a waiting result only if its capacity is needed, since that takes an encoding. */
+  private boolean measureResult() {
+    if (unmeasuredCalls.isEmpty() || canStartCall() || !hasMemoryForCall()) {
+      return false;
+    }
+    Call call = unmeasuredCalls.removeLast();
+    if (call.result != null) {
+      call.resultBytes = resultSizes.measureResult(call.result);
+      if (call.resultBytes != ResultSizes.UNKNOWN) {
+        measuredCount++;
+        callBytes += call.resultBytes;
+      }
+    }
+    return true;
   }
 
   private boolean startNextCall() {
@@ -182,6 +218,14 @@ public final class AsyncOperator implements Operator {
     output.emit(first.result);
     calls.removeFirst();
     callBytes -= inputs.removeFirst();
+    first.result = null;
+    if (first.resultBytes != ResultSizes.UNKNOWN) {
+      measuredCount--;
+      callBytes -= first.resultBytes;
+    }
+    while (!unmeasuredCalls.isEmpty() && unmeasuredCalls.getFirst().result == null) {
+      unmeasuredCalls.removeFirst();
+    }
     return true;
   }
 }

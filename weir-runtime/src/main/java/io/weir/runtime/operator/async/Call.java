@@ -13,7 +13,11 @@ final class Call {
   long retryNanos;
 
   @Nullable Throwable lastFailure;
+
+  /** Null before the call has ended, and after the result was emitted. */
   @Nullable Object result;
+
+  int resultBytes = ResultSizes.UNKNOWN;
 
   Call(InputSegment segment, int position) {
     this.segment = segment;

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, times out and repeats the attempts of each call, until that has a result. */
@@ -64,7 +65,7 @@ final class CallRunner {
   private final PriorityQueue<Call> retries =
       new PriorityQueue<>((first, second) -> Long.signum(first.retryNanos - second.retryNanos));
 
-  private int unfinishedCount;
+  private final Consumer<Call> resultListener;
   private boolean opened;
 
   /** The time of the latest scheduled wake-up, which is pending while this is in the future. */
@@ -74,7 +75,9 @@ final class CallRunner {
       OperatorContext context,
       AsyncFunction<Object, Object> function,
       AsyncOptions options,
-      Codec<Object> valueCodec) {
+      Codec<Object> valueCodec,
+      Consumer<Call> resultListener) {
+    this.resultListener = resultListener;
     this.context = context;
     this.scheduler = context.scheduler();
     this.function = function;
@@ -85,17 +88,11 @@ final class CallRunner {
     wakeUpNanos = scheduler.getNanoTime();
   }
 
-  /** A call that waits for a retry counts too, so that an outage admits no further records. */
-  boolean hasCapacity() {
-    return unfinishedCount < options.concurrency();
-  }
-
   void startCall(Call call) {
     if (!opened) {
       function.open();
       opened = true;
     }
-    unfinishedCount++;
     call.startNanos = scheduler.getNanoTime();
     startAttempt(call, call.startNanos);
   }
@@ -202,7 +199,7 @@ final class CallRunner {
     }
     call.result = result;
     call.lastFailure = null;
-    unfinishedCount--;
+    resultListener.accept(call);
   }
 
   /** Also makes the call's record the current one, whose position a failure of the job names. */

@@ -173,6 +173,15 @@ final class ContentValidator {
     return true;
   }
 
+  /** Permits {@link #extendTo} until {@link #releaseTail}. */
+  void loadTail() throws IOException {
+    loadTail(prefix);
+  }
+
+  void releaseTail() {
+    prefix.releaseTail();
+  }
+
   /**
    * Extends the fingerprint to {@code endOffset}.
    *
@@ -226,7 +235,17 @@ final class ContentValidator {
   private void readStep(ReadPrefix partial, long endOffset) throws IOException {
     checkSize(file.fetchSize(), endOffset);
     int length = (int) Math.min(STEP_BYTES, endOffset - partial.getLength());
+    loadTail(partial);
     partial.appendBytes(file.readBytes(partial.getLength(), length), 0, length);
+    partial.releaseTail();
+  }
+
+  private void loadTail(ReadPrefix partial) throws IOException {
+    if (!partial.loadTail(file)) {
+      prefix = new ReadPrefix();
+      recheck = null;
+      throw createMismatch();
+    }
   }
 
   private void checkSize(long sizeBytes, long offset) throws InvalidPositionException {

@@ -21,8 +21,11 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private final BlockReader blockReader;
   private final long startOffset;
   private final SourceRecord record = new SourceRecord();
-  private final ArrayDeque<BlockParser.Row<T>> rows = new ArrayDeque<>();
+  private ArrayDeque<BlockParser.Row<T>> rows = new ArrayDeque<>(0);
   private @Nullable BlockParser<T> parser;
+
+  /** True from {@link #releaseParser} until the file has bytes that need a parser. */
+  private boolean parserReleased;
 
   /** The parser's state after the emitted rows, or "" if it has none or that is not derived yet. */
   private String parserState;
@@ -123,13 +126,17 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   /**
    * Reads the next block or validates earlier ones, and returns false if there is nothing to do.
    */
-  boolean readRows(RecheckBudget budget) throws IOException {
+  boolean readRows(RecheckBudget budget, ParserCache parsers) throws IOException {
     try {
       if (!validateTo(nextBlockOffset) || validator.continueRecheck(budget)) {
         return true;
       }
-      if (parser == null) {
+      if (parser == null && !(parserReleased && file.following && getLag() == 0)) {
+        parserReleased = false;
         awaitHeader();
+      }
+      if (parser != null && (getLag() > 0 || !parsers.containsParser(this))) {
+        parsers.addParser(this, parser.getHeaderLength());
       }
       if (parser != null && scanOffset < nextBlockOffset) {
         scanOffset = blockReader.scanRows(parser, scanOffset, nextBlockOffset);
@@ -150,6 +157,15 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     }
   }
 
+  /** A later read continues from {@link #parserState}, as one after a restore does. */
+  void releaseParser() {
+    // The state is incomplete within a block or a scan.
+    if (!hasRows() && scanOffset >= nextBlockOffset) {
+      parser = null;
+      parserReleased = true;
+    }
+  }
+
   /** Emits rows until the block ends or {@code output} refuses more. */
   void emitRows(SourceOutput<T> output) {
     for (interrupted = false; !interrupted && !rows.isEmpty(); rows.removeFirst()) {
@@ -164,7 +180,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     if (!interrupted) {
       if (record.array.length > 0) {
         validator.extendTo(nextBlockOffset, record.array, blockOffset);
+        validator.releaseTail();
         record.array = new byte[0];
+        rows = new ArrayDeque<>(0);
       }
       if (parser != null && scanOffset >= nextBlockOffset) {
         parserState = parser.getState();
@@ -202,6 +220,9 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     if (!validateTo(blockOffset)) {
       return true;
     }
+    if (block.length() > 0) {
+      validator.loadTail();
+    }
     Block parsed = blockReader.parseRows(opened, block, blockOffset, rows);
     nextBlockOffset = blockOffset + parsed.length();
     finished = parsed.last();
@@ -209,6 +230,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
       record.array = parsed.array();
       return true;
     }
+    validator.releaseTail();
     return blockReader.isSearching();
   }
 

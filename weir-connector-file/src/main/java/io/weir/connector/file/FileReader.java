@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private final AtomicBoolean wakeUpScheduled = new AtomicBoolean();
   private final RecheckBudget recheckBudget = new RecheckBudget();
   private final RotationDetector rotationDetector = new RotationDetector();
+  private final ParserCache parsers;
+  private final FollowedFileBudget budget;
   private List<Path> files = List.of();
   private String nestedFile = "";
   private @Nullable FileTime checkedModifiedTime;
@@ -45,7 +48,9 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private @Nullable CompletableFuture<Integer> requestedCount;
   private long listingNanos = System.nanoTime() - LISTING_INTERVAL_NANOS;
 
-  FileReader(FileSource<T> source, Runnable wakeUp) {
+  FileReader(FileSource<T> source, long memoryBytes, FollowedFileBudget budget, Runnable wakeUp) {
+    this.budget = budget;
+    parsers = new ParserCache(memoryBytes / 2);
     this.source = source;
     this.wakeUp = wakeUp;
   }
@@ -125,13 +130,14 @@ final class FileReader<T extends Record> implements SourceReader<T> {
         partitions.add(partitions.removeFirst());
         continue;
       }
-      boolean progressed = partition.hasRows() || partition.readRows(recheckBudget);
+      boolean progressed = partition.hasRows() || partition.readRows(recheckBudget, parsers);
       partition.emitRows(output);
       if (!partition.hasRows()) {
         partitions.removeFirst();
         if (!partition.isFinished()) {
           partitions.add(partition);
         } else {
+          parsers.removeParser(partition);
           partitionsByIndex.remove(partition.getIndex());
           finishedIdentities.put(partition.getIndex(), partition.getFinishedIdentity());
         }
@@ -180,10 +186,15 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    budget.releaseFiles(this);
+  }
 
   private FilePartition<T> openPartition(int index, long startOffset, String logIdentity) {
     var file = new TextFile(getFile(index), source.following);
+    if (source.following) {
+      budget.reserveFiles(this, files.getLast(), files.size(), partitions.size() + 1);
+    }
     var partition = new FilePartition<>(index, file, source.format, startOffset, logIdentity);
     partitions.add(partition);
     partitionsByIndex.put(index, partition);
@@ -242,9 +253,11 @@ final class FileReader<T extends Record> implements SourceReader<T> {
       }
     }
     if (source.following) {
+      budget.reserveFiles(this, listed.getLast(), listed.size(), partitions.size());
       rotationDetector.checkFiles(listed);
     }
-    files = listed;
+    // The partitions refer to the known paths, so equal new ones would double their heap.
+    files = Stream.concat(files.stream(), listed.stream().skip(files.size())).toList();
     nestedFile = source.following ? listing.describeNestedFile() : "";
   }
 }

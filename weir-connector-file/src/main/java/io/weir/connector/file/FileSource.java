@@ -26,6 +26,9 @@ public final class FileSource<T extends Record> implements Source<T> {
   /** The longest record, with its line break. A longer one fails the job. */
   public static final int MAX_RECORD_BYTES = 16 * 1024 * 1024;
 
+  /** The limit on a source's partitions. */
+  static final int MAX_FILE_COUNT = 65_536;
+
   final FileFormat<T> format;
   final boolean following;
   private final Path path;
@@ -146,7 +149,7 @@ public final class FileSource<T extends Record> implements Source<T> {
 
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-    return new FileReader<>(this, wakeUp);
+    return new FileReader<>(this, context.memoryBytes(), FollowedFileBudget.PROCESS, wakeUp);
   }
 
   /** Lists the input. The result {@code knownFiles} of an earlier call can spare a second read. */
@@ -158,8 +161,12 @@ public final class FileSource<T extends Record> implements Source<T> {
     if (!Files.isDirectory(path)) {
       throw new IOException("input path=" + path + " is not a file or a directory");
     }
+    int maxFileCount =
+        following
+            ? Math.min(MAX_FILE_COUNT, FollowedFileBudget.PROCESS.computeMaxFileCount(path))
+            : MAX_FILE_COUNT;
     InputListing listing =
-        InputListing.listFiles(() -> InputListing.readDirectory(path), knownFiles);
+        InputListing.listFiles(() -> InputListing.readDirectory(path, maxFileCount), knownFiles);
     if (listing.files().isEmpty()) {
       throw new IOException(
           "input directory=%s has no files. %s"

@@ -2,10 +2,13 @@ package io.weir.connector.file;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,17 +39,32 @@ record InputListing(List<Path> files, List<Path> subdirectories) {
         second.subdirectories);
   }
 
-  static InputListing readDirectory(Path directory) throws IOException {
+  static InputListing readDirectory(Path directory, int maxFileCount) throws IOException {
     var listing = new InputListing(new ArrayList<>(), new ArrayList<>());
-    try (Stream<Path> entries = Files.list(directory)) {
-      for (Path entry : entries.filter(InputListing::isVisible).sorted().toList()) {
+    try (DirectoryStream<Path> entries =
+        Files.newDirectoryStream(directory, InputListing::isVisible)) {
+      for (Path entry : entries) {
         if (Files.isRegularFile(entry)) {
           listing.files.add(entry);
         } else if (Files.isDirectory(entry)) {
           listing.subdirectories.add(entry);
         }
+        if (listing.files.size() > maxFileCount) {
+          throw new IOException(
+              "directory=%s has more than maxFileCount=%d files: %s"
+                  .formatted(
+                      directory,
+                      maxFileCount,
+                      maxFileCount < FileSource.MAX_FILE_COUNT
+                          ? "raise --worker-memory"
+                          : "divide them among several sources"));
+        }
       }
+    } catch (DirectoryIteratorException exception) {
+      throw exception.getCause();
     }
+    Collections.sort(listing.files);
+    Collections.sort(listing.subdirectories);
     return listing;
   }
 

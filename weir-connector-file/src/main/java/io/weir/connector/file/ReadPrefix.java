@@ -1,7 +1,11 @@
 package io.weir.connector.file;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The running checksum of the first bytes of a file. */
 final class ReadPrefix {
@@ -30,7 +34,10 @@ final class ReadPrefix {
   }
 
   private final CRC32C checksum = new CRC32C();
-  private byte[] tail = new byte[0];
+
+  /** Null while it is released. */
+  private byte @Nullable [] tail = new byte[0];
+
   private Fingerprint fingerprint = Fingerprint.EMPTY;
 
   static long computeChecksum(byte[] bytes) {
@@ -47,11 +54,30 @@ final class ReadPrefix {
     return fingerprint;
   }
 
+  /** Frees the heap of the last bytes, until {@link #loadTail}. */
+  void releaseTail() {
+    tail = null;
+  }
+
+  /** Reads the released bytes again. Returns false if {@code file} now has others. */
+  boolean loadTail(TextFile file) throws IOException {
+    if (tail == null) {
+      int length = fingerprint.getTailLength();
+      byte[] bytes = file.readBytes(getLength() - length, length);
+      tail = computeChecksum(bytes) == fingerprint.tailChecksum() ? bytes : null;
+    }
+    return tail != null;
+  }
+
+  /** The tail must not be released. */
   void appendBytes(byte[] array, int start, int end) {
+    byte[] previous = requireNonNull(tail);
     checksum.update(array, start, end - start);
     int addedLength = Math.min(end - start, TAIL_BYTES);
-    int retainedLength = Math.min(tail.length, TAIL_BYTES - addedLength);
-    tail = Arrays.copyOfRange(tail, tail.length - retainedLength, tail.length + addedLength);
+    int retainedLength = Math.min(previous.length, TAIL_BYTES - addedLength);
+    tail =
+        Arrays.copyOfRange(
+            previous, previous.length - retainedLength, previous.length + addedLength);
     System.arraycopy(array, end - addedLength, tail, retainedLength, addedLength);
     fingerprint =
         new Fingerprint(getLength() + end - start, checksum.getValue(), computeChecksum(tail));

@@ -38,10 +38,6 @@ public record SourceRules(
   public static SourceRules deriveRules(PhysicalGraph graph, Node source) {
     var read = (Operation.Read<?>) source.operation();
     EventTime<?> eventTime = read.eventTime();
-    long maxJumpMillis =
-        eventTime.maxJumpMillis() == 0
-            ? EventTime.DEFAULT_MAX_JUMP.toMillis()
-            : eventTime.maxJumpMillis();
     List<PhysicalGraph> regions = graph.listRegionGraphs();
     KeyDecoder<?> keyDecoder = read.source().getKeyDecoder();
     if (keyDecoder != null && eventTime.tombstonesAsHeartbeats()) {
@@ -50,7 +46,7 @@ public record SourceRules(
               .formatted(source.name()));
     }
     return new SourceRules(
-        maxJumpMillis,
+        selectMaxJumpMillis(read),
         findTypeError(read.source().getRecordType()) == null
             && regions.stream().anyMatch(region -> holdsJumpRecords(region, source)),
         regions.stream().anyMatch(region -> feedsSortedFunction(region, source)),
@@ -76,8 +72,19 @@ public record SourceRules(
     }
   }
 
+  /** Records without any time cannot jump, and would never confirm a partition's first time. */
+  private static long selectMaxJumpMillis(Operation.Read<?> read) {
+    EventTime<?> eventTime = read.eventTime();
+    if (eventTime.kind() == EventTime.Kind.UNDECLARED && !read.source().hasTimestamps()) {
+      return Long.MAX_VALUE;
+    }
+    return eventTime.maxJumpMillis() == 0
+        ? EventTime.DEFAULT_MAX_JUMP.toMillis()
+        : eventTime.maxJumpMillis();
+  }
+
   private static boolean holdsJumpRecords(PhysicalGraph graph, Node source) {
-    return ((Operation.Read<?>) source.operation()).eventTime().maxJumpMillis() != Long.MAX_VALUE
+    return selectMaxJumpMillis((Operation.Read<?>) source.operation()) != Long.MAX_VALUE
         && (feedsJoin(graph, source, 0)
             || feedsJoin(graph, source, 1)
             || feedsSortedFunction(graph, source));

@@ -1,0 +1,70 @@
+package io.weir.connector.file;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.WeakHashMap;
+
+/**
+ * Limits the heap that the readers of a process keep for followed files, whose count only grows.
+ * The sizes are measured in journal/bugs/followed-files-exhaust-heap.md. Thread-safe.
+ */
+final class FollowedFileBudget {
+  /** Two thirds of the heap above that of the JVM and the libraries. */
+  static final FollowedFileBudget PROCESS =
+      new FollowedFileBudget((Runtime.getRuntime().maxMemory() - (16 << 20)) / 3 * 2);
+
+  /** In each reader: the path, a rotation sample, and the same path in a new listing. */
+  private static final int LISTED_FILE_BYTES = 300;
+
+  private static final int BYTES_PER_PATH_CHARACTER = 3;
+
+  /** In the file's own task: its position, fingerprint, log time and report. */
+  private static final int OPEN_FILE_BYTES = 1400;
+
+  private final long maxBytes;
+
+  /** Weak, since a task whose restore fails may not close its reader. */
+  private final Map<Object, Long> bytesByReader = new WeakHashMap<>();
+
+  private long usedBytes;
+
+  FollowedFileBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /**
+   * Returns the largest listing of {@code directory}, which a submission holds in several forms.
+   */
+  int computeMaxFileCount(Path directory) {
+    return Math.clamp(maxBytes / (2 * estimateListedBytes(directory)), 1, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Replaces the reservation of {@code reader}. Throws an IllegalStateException, and leaves it
+   * none, if that exceeds the budget.
+   */
+  synchronized void reserveFiles(Object reader, Path lastFile, int listedCount, int openCount) {
+    long requiredBytes =
+        listedCount * estimateListedBytes(lastFile) + (long) openCount * OPEN_FILE_BYTES;
+    releaseFiles(reader);
+    if (usedBytes + requiredBytes > maxBytes) {
+      usedBytes = bytesByReader.values().stream().mapToLong(Long::longValue).sum();
+    }
+    if (usedBytes + requiredBytes > maxBytes) {
+      throw new IllegalStateException(
+          "directory=%s has fileCount=%d, and the files that this worker follows exceed maxHeapBytes=%d: raise --worker-memory, or spread the source over more workers"
+              .formatted(lastFile.getParent(), listedCount, maxBytes));
+    }
+    bytesByReader.put(reader, requiredBytes);
+    usedBytes += requiredBytes;
+  }
+
+  synchronized void releaseFiles(Object reader) {
+    Long reservedBytes = bytesByReader.remove(reader);
+    usedBytes -= reservedBytes == null ? 0 : reservedBytes;
+  }
+
+  private static long estimateListedBytes(Path path) {
+    return LISTED_FILE_BYTES + (long) BYTES_PER_PATH_CHARACTER * path.toString().length();
+  }
+}

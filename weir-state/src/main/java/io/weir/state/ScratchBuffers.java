@@ -11,7 +11,7 @@ public final class ScratchBuffers {
 
   /** Returns {@code buffer}, whose content is no longer needed, or a new one if it is large. */
   public static ByteWriter recycleBuffer(ByteWriter buffer) {
-    return buffer.getArray().length > MAX_RETAINED_BYTES ? new ByteWriter() : buffer;
+    return buffer.getArray().length > MAX_RETAINED_BYTES ? buffer.createEmptyCopy() : buffer;
   }
 
   /** Detaches {@code reader}, whose range is no longer needed, from a large array. */

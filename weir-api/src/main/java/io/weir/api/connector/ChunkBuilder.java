@@ -23,9 +23,12 @@ public interface ChunkBuilder {
 
   /** Returns a builder whose chunks are {@code header} followed by the bytes of the records. */
   static ChunkBuilder createConcatenating(byte[] header) {
-    var chunk = new ByteWriter();
-    chunk.writeBytes(header);
     return new ChunkBuilder() {
+      /** Exceeds the buffer of a chunk without a large record. */
+      private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+      private ByteWriter chunk = createBuffer();
+
       @Override
       public void addRecord(byte[] array, int offset, int length) {
         chunk.writeBytes(array, offset, length);
@@ -39,8 +42,17 @@ public interface ChunkBuilder {
       @Override
       public byte[] finishChunk() {
         byte[] bytes = chunk.toByteArray();
+        if (chunk.getArray().length > MAX_RETAINED_BYTES) {
+          chunk = createBuffer();
+        }
         chunk.setPosition(header.length);
         return bytes;
+      }
+
+      private ByteWriter createBuffer() {
+        var buffer = new ByteWriter();
+        buffer.writeBytes(header);
+        return buffer;
       }
     };
   }

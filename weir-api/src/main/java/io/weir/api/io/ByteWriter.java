@@ -1,9 +1,14 @@
 package io.weir.api.io;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** A reusable, growable output buffer. Fixed-width values are little-endian. */
 public final class ByteWriter {
+  /** A larger array grows by a quarter. */
+  private static final int MAX_DOUBLED_BYTES = 8 << 20;
+
+  private final IntConsumer lengthCheck;
   private byte[] array;
   private int position;
 
@@ -12,7 +17,20 @@ public final class ByteWriter {
   }
 
   public ByteWriter(int initialCapacity) {
+    this(initialCapacity, _ -> {});
+  }
+
+  /**
+   * {@code lengthCheck} gets the required length before each growth, and may throw to refuse it.
+   */
+  public ByteWriter(int initialCapacity, IntConsumer lengthCheck) {
+    this.lengthCheck = lengthCheck;
     array = new byte[initialCapacity];
+  }
+
+  /** Returns a new buffer with this one's length check. */
+  public ByteWriter createEmptyCopy() {
+    return new ByteWriter(64, lengthCheck);
   }
 
   /** Returns the backing array, which a later write may replace. */
@@ -84,8 +102,13 @@ public final class ByteWriter {
     return Arrays.copyOf(array, position);
   }
 
+  /** Leaves spare capacity, so that a few bytes after a large value do not copy it again. */
   private void growArray(int byteCount) {
     int requiredLength = Math.addExact(position, byteCount);
-    array = Arrays.copyOf(array, Math.max(requiredLength, array.length * 2));
+    lengthCheck.accept(requiredLength);
+    int growthBytes = array.length < MAX_DOUBLED_BYTES ? array.length : array.length / 4;
+    int preferredLength =
+        Math.max(requiredLength + requiredLength / 128, array.length + growthBytes);
+    array = Arrays.copyOf(array, Math.max(requiredLength, preferredLength));
   }
 }

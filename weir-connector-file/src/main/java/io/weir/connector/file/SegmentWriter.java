@@ -17,6 +17,9 @@ import java.util.List;
  * another job has written other bytes there, the chunk starts a new segment.
  */
 final class SegmentWriter implements SinkWriter {
+  /** The JDK copies each write through a direct buffer of its size, which the thread keeps. */
+  private static final int MAX_WRITE_BYTES = 256 * 1024;
+
   private final SegmentFiles segments;
   private final Path progressFile;
   private final WriteIntents intents;
@@ -170,7 +173,8 @@ final class SegmentWriter implements SinkWriter {
 
   static void writeBuffer(FileChannel channel, ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
-      channel.write(buffer);
+      int length = Math.min(MAX_WRITE_BYTES, buffer.remaining());
+      buffer.position(buffer.position() + channel.write(buffer.slice(buffer.position(), length)));
     }
   }
 

@@ -2,8 +2,10 @@ package io.weir.runtime.channel;
 
 import io.weir.api.io.Bytes;
 import io.weir.protocol.format.FormatVersion;
+import io.weir.state.file.Checksums;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Splits frames, and reads the headers of their fragments. Checkpoints and edge logs store
@@ -51,22 +53,30 @@ final class Fragments {
    * of a fragment have its type.
    */
   static List<byte[]> splitFrame(ChannelId channel, byte[] frame, int maxLength) {
+    var fragments = new ArrayList<byte[]>();
+    splitFrame(channel, frame, frame.length, maxLength, fragments::add);
+    return fragments;
+  }
+
+  /** Splits the first {@code frameLength} bytes of {@code frame}, one fragment at a time. */
+  static void splitFrame(
+      ChannelId channel, byte[] frame, int frameLength, int maxLength, Consumer<byte[]> output) {
     boolean isFragment = isFragment(frame);
     boolean checked =
         isFragment ? isChecked(frame) : FormatVersion.isActive(CHECKED_FORMAT_VERSION);
     byte type = checked ? Frames.CHECKED_FRAGMENT : Frames.FRAGMENT;
     int payloadStart = getPayloadStart(checked);
     int start = isFragment ? payloadStart : 0;
-    int totalLength = isFragment ? getTotalLength(frame) : frame.length;
+    int totalLength = isFragment ? getTotalLength(frame) : frameLength;
     int firstOffset = 0;
     int checksum = 0;
     if (checked) {
       firstOffset = isFragment ? getOffset(frame) : 0;
-      checksum = isFragment ? getFrameChecksum(frame) : Frames.computeChecksum(frame);
+      checksum =
+          isFragment ? getFrameChecksum(frame) : Checksums.computeChecksum(frame, 0, frameLength);
     }
-    var fragments = new ArrayList<byte[]>();
-    for (int position = start; position < frame.length; ) {
-      int length = Math.min(maxLength - payloadStart, frame.length - position);
+    for (int position = start; position < frameLength; ) {
+      int length = Math.min(maxLength - payloadStart, frameLength - position);
       byte[] fragment = Frames.createFrame(channel, type, payloadStart + length);
       Bytes.putInt(fragment, TOTAL_LENGTH, totalLength);
       if (checked) {
@@ -74,10 +84,9 @@ final class Fragments {
         Bytes.putInt(fragment, FRAME_CHECKSUM, checksum);
       }
       System.arraycopy(frame, position, fragment, payloadStart, length);
-      fragments.add(fragment);
+      output.accept(fragment);
       position += length;
     }
-    return fragments;
   }
 
   private static int getPayloadStart(boolean checked) {

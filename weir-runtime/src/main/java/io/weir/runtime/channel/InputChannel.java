@@ -5,6 +5,7 @@ import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.RecordCursor;
+import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.state.Blob;
 import java.util.ArrayList;
@@ -135,6 +136,7 @@ public final class InputChannel {
         openFrame = frame;
       }
     }
+    LargeValueBudget.reserveBytes(openFrame.length);
     cursor.wrapRange(
         openFrame, Math.max(position, Frames.RECORDS), Bytes.getInt(openFrame, Frames.RECORDS_END));
     return true;
@@ -148,6 +150,12 @@ public final class InputChannel {
     share.addConsumedBytes(cursor.getPosition() - position);
     position = cursor.getPosition();
     if (cursor.hasNext()) {
+      if (Records.getLength(cursor.getArray(), position) > Records.LARGE_RECORD_BYTES) {
+        // The reservation ends with this action, and the task may not continue for long.
+        cursor.releaseArray();
+        openFrame = null;
+        queue.getFirst().spillBytes(context.storage());
+      }
       return false;
     }
     byte[] frame = cursor.getArray();

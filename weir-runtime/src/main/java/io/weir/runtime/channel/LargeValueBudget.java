@@ -1,5 +1,6 @@
 package io.weir.runtime.channel;
 
+import io.weir.state.Blob;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,12 @@ public final class LargeValueBudget {
       reservation.byteCount = Math.min(valueBytes, budget.maxBytes);
       budget.freeBytes.acquireUninterruptibly(reservation.byteCount);
     }
+  }
+
+  /** Reads {@code blob} after {@link #reserveBytes}. */
+  public static byte[] readBlob(Blob blob) {
+    reserveBytes(blob.getLength());
+    return blob.readBytes();
   }
 
   /** Runs {@code action} on the current thread, and then releases its reservation. */

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * durable.
  */
 final class LogAppender {
-  private static final int MAX_BATCH_BYTES = 512 * 1024;
+  static final int MAX_BATCH_BYTES = 512 * 1024;
   private static final int MAX_PENDING_BATCHES = 8;
 
   private final ChannelContext context;

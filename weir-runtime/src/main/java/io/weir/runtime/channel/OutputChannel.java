@@ -2,11 +2,13 @@ package io.weir.runtime.channel;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.api.io.Bytes;
+import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.state.Blob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ public final class OutputChannel {
 
   /** A batch may have this fraction of the queued bytes, however small the window is. */
   private static final int QUEUED_BYTES_PER_BATCH_BYTE = 64;
+
+  /** The fragments in which a large record is queued. A smaller window splits them again. */
+  private static final int QUEUED_FRAGMENT_BYTES = 64 * 1024;
 
   /** What {@link #flushProgress} queues without credit. */
   public enum FlushMode {
@@ -37,7 +42,8 @@ public final class OutputChannel {
   private final FrameQueue unsent;
   private final @Nullable LogAppender appender;
   private final FrameDeferral deferral;
-  private ByteWriter batch = createBatch();
+  private final IntConsumer lengthCheck;
+  private ByteWriter batch;
   private int batchLimit;
   private long sentCredit;
   private long creditLimit;
@@ -49,7 +55,10 @@ public final class OutputChannel {
   private boolean frontierChanged;
   private boolean blocked;
 
-  public OutputChannel(ChannelContext context, int maxBatchBytes) {
+  /** {@code lengthCheck} can refuse the growth of a batch. */
+  public OutputChannel(ChannelContext context, int maxBatchBytes, IntConsumer lengthCheck) {
+    this.lengthCheck = lengthCheck;
+    this.batch = createBatch();
     this.context = context;
     this.maxBatchBytes = Math.max(MIN_BATCH_BYTES, maxBatchBytes);
     this.unsent = new FrameQueue(context.storage());
@@ -218,20 +227,44 @@ public final class OutputChannel {
     queueBatch(time, deferral.coversBatches());
   }
 
+  /**
+   * Queues a batch that ends with a large record. That record gets its own frame, so that no
+   * receiver holds it while it processes the preceding ones. It is never copied as a whole.
+   */
+  public void flushLargeRecord(long time) {
+    ByteWriter records = batch;
+    int start = Records.findLastRecord(records.getArray(), Frames.RECORDS, records.getPosition());
+    int length = records.getPosition() - start;
+    batch = createBatch();
+    if (start > Frames.RECORDS) {
+      byte[] frame = Arrays.copyOf(records.getArray(), start);
+      writeDataHeader(frame, sentTime, start);
+      queueFrame(frame);
+      System.arraycopy(records.getArray(), start, records.getArray(), Frames.RECORDS, length);
+      records.setPosition(Frames.RECORDS + length);
+    }
+    appendFrontier(records);
+    writeDataHeader(records.getArray(), time, Frames.RECORDS + length);
+    sentTime = time;
+    deferral.markFrame(records.getArray(), false);
+    Fragments.splitFrame(
+        context.id(),
+        records.getArray(),
+        records.getPosition(),
+        appender == null ? QUEUED_FRAGMENT_BYTES : LogAppender.MAX_BATCH_BYTES,
+        this::queueFrame);
+    context.signals().recordLargeOutput(length);
+  }
+
   public void discardBatch() {
     batch.setPosition(Frames.RECORDS);
   }
 
   private void queueBatch(long time, boolean canWait) {
     int recordsEnd = batch.getPosition();
-    if (frontierChanged) {
-      batch.writeBytes(frontier);
-      frontierChanged = false;
-    }
+    appendFrontier(batch);
     byte[] frame = batch.toByteArray();
-    Frames.writeHeader(context.id(), Frames.DATA, frame);
-    Bytes.putLong(frame, Frames.TIME, time);
-    Bytes.putInt(frame, Frames.RECORDS_END, recordsEnd);
+    writeDataHeader(frame, time, recordsEnd);
     if (batch.getArray().length > 4 * maxBatchBytes) {
       batch = createBatch();
     }
@@ -246,6 +279,19 @@ public final class OutputChannel {
     queueFrame(frame);
   }
 
+  private void appendFrontier(ByteWriter records) {
+    if (frontierChanged) {
+      records.writeBytes(frontier);
+      frontierChanged = false;
+    }
+  }
+
+  private void writeDataHeader(byte[] frame, long time, int recordsEnd) {
+    Frames.writeHeader(context.id(), Frames.DATA, frame);
+    Bytes.putLong(frame, Frames.TIME, time);
+    Bytes.putInt(frame, Frames.RECORDS_END, recordsEnd);
+  }
+
   private void queueFrame(byte[] frame) {
     if (appender != null) {
       sentBytes += frame.length;
@@ -257,7 +303,8 @@ public final class OutputChannel {
     unsent.addSpillable(queued);
     sendFrames();
     if (!unsent.isEmpty() && unsent.getLast().equals(queued)) {
-      unsent.spillBeyondWindow(queued, frame.length, windowBytes);
+      unsent.spillBeyondWindow(
+          queued, Fragments.isFragment(frame) ? unsent.getByteCount() : frame.length, windowBytes);
     }
   }
 
@@ -305,9 +352,9 @@ public final class OutputChannel {
     }
   }
 
-  private static ByteWriter createBatch() {
-    var batch = new ByteWriter(2 * Frames.RECORDS);
-    batch.setPosition(Frames.RECORDS);
-    return batch;
+  private ByteWriter createBatch() {
+    var records = new ByteWriter(2 * Frames.RECORDS, lengthCheck);
+    records.setPosition(Frames.RECORDS);
+    return records;
   }
 }

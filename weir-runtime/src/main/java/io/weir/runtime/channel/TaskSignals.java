@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 /** Tells a task's loops when to return to the task between two records. */
 public final class TaskSignals {
   private int blockedChannelCount;
+  private int largeOutputBytes;
   private boolean draining;
   private boolean catchingUp;
   private volatile boolean urgent;
@@ -62,6 +63,17 @@ public final class TaskSignals {
   /** Announces the worker's exit. {@code result} completes once the task is ready for it. */
   public void signalShutdown(CompletableFuture<Void> result) {
     shutdownHandler.accept(result);
+  }
+
+  /** Returns the size of the largest large record that was sent since the last call, or 0. */
+  public int takeLargeOutputBytes() {
+    int byteCount = largeOutputBytes;
+    largeOutputBytes = 0;
+    return byteCount;
+  }
+
+  void recordLargeOutput(int byteCount) {
+    largeOutputBytes = Math.max(largeOutputBytes, byteCount);
   }
 
   void addBlockedChannels(int delta) {

@@ -19,6 +19,7 @@ import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.VersionOrder;
 import io.weir.runtime.record.CurrentRecord;
 import io.weir.runtime.record.Frontier;
+import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import java.util.LinkedHashMap;
@@ -34,12 +35,6 @@ public abstract class OutputEdge implements Consumer<Object> {
 
   /** No output waits for these batches. A larger one could have too many rows to be compressed. */
   private static final int MAX_DEFERRED_BATCH_BYTES = 32 * 1024;
-
-  private static final int MAX_RECORD_BYTES = 64 * 1024 * 1024;
-
-  /** A join holds a version, its encoding and the frames of the next ones at the same time. */
-  private static final long MAX_VERSION_BYTES =
-      Math.max(1024 * 1024, Runtime.getRuntime().maxMemory() / 10);
 
   /** A wider edge sends partial batches only at the rate of its {@code EdgeRule}. */
   private static final int MAX_CHANNELS_WITH_EAGER_FLUSH = 64;
@@ -70,6 +65,7 @@ public abstract class OutputEdge implements Consumer<Object> {
   private final boolean flushesEagerly;
 
   private final boolean carriesVersions;
+  final RecordLimit recordLimit;
   private final ProgressSource progress;
 
   /** True for a sink whose records wait for no progress. */
@@ -103,6 +99,7 @@ public abstract class OutputEdge implements Consumer<Object> {
     channels = new OutputChannel[setup.getTargetVertex().parallelism()];
     carriesVersions =
         edge.input().port() == 1 && edge.consumer().operation() instanceof Operation.TemporalJoin;
+    recordLimit = new RecordLimit(plan.name(), carriesVersions, Runtime.getRuntime().maxMemory());
     flushesEagerly =
         (edge.input().port() == 1 || carriesStamps)
             && channels.length <= MAX_CHANNELS_WITH_EAGER_FLUSH;
@@ -116,7 +113,8 @@ public abstract class OutputEdge implements Consumer<Object> {
       channels[targetTask] =
           new OutputChannel(
               context.withLink(links.computeIfAbsent(context.link(), BundlingLink::new)),
-              (int) Math.min(maxBatchBytes, batchMemoryBytes));
+              (int) Math.min(maxBatchBytes, batchMemoryBytes),
+              recordLimit);
     }
     // These frames are older than all that a subclass or an operator restores and then writes.
     setup.unsentFrames().forEach((targetTask, state) -> channels[targetTask].restoreState(state));
@@ -212,22 +210,12 @@ public abstract class OutputEdge implements Consumer<Object> {
         channel.discardBatch();
         taskRecord.throwKeptFailure();
       }
-      int batchBytes = channel.getBatch().getPosition();
-      if (batchBytes > MAX_RECORD_BYTES) {
-        throw new IllegalArgumentException(
-            "a record on edge "
-                + plan.name()
-                + " makes batchBytes="
-                + batchBytes
-                + " exceed the limit of "
-                + MAX_RECORD_BYTES);
+      if (channel.getBatch().getPosition() > Records.LARGE_RECORD_BYTES) {
+        recordLimit.accept(channel.getBatch().getPosition());
+        channel.flushLargeRecord(getTime());
+      } else {
+        channel.flushBatch(getTime());
       }
-      if (carriesVersions && batchBytes > MAX_VERSION_BYTES) {
-        throw new IllegalArgumentException(
-            "a version on edge %s makes batchBytes=%d exceed maxVersionBytes=%d, a tenth of the heap: raise --worker-memory, or update the job to emit smaller versions"
-                .formatted(plan.name(), batchBytes, MAX_VERSION_BYTES));
-      }
-      channel.flushBatch(getTime());
     }
   }
 

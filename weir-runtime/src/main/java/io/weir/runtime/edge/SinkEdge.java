@@ -49,7 +49,7 @@ final class SinkEdge extends OutputEdge implements CapturableEdge {
   private final long maxInputBytes;
   private final ByteWriter[] buffers;
   private final byte[] key = new byte[Integer.BYTES];
-  private ByteWriter encoded = new ByteWriter();
+  private ByteWriter encoded = recordLimit.createBuffer();
 
   private final Mode mode;
 
@@ -156,11 +156,14 @@ final class SinkEdge extends OutputEdge implements CapturableEdge {
   private void routeRecord(int hash, int shard) {
     switch (mode) {
       case RECORDS_WITH_HEADERS -> writeWithHeader(fixedShard < 0 ? hash : 0, channels[shard]);
-      case BARE_RECORDS -> {
-        writeBareRecord(channels[shard].getBatch());
-        finishRecord(channels[shard]);
-      }
+      case BARE_RECORDS -> sendBareRecord(shard);
       case CHUNKS_OR_BARE_RECORDS -> {
+        if (encoded.getPosition() > Records.LARGE_RECORD_BYTES) {
+          // Packing would take three further copies.
+          sendBuffer(shard);
+          sendBareRecord(shard);
+          return;
+        }
         writeBareRecord(buffers[shard]);
         if (buffers[shard].getPosition() >= maxInputBytes) {
           sendBuffer(shard);
@@ -258,6 +261,11 @@ final class SinkEdge extends OutputEdge implements CapturableEdge {
       Records.finishRecord(batch, start);
     }
     finishRecord(channel);
+  }
+
+  private void sendBareRecord(int shard) {
+    writeBareRecord(channels[shard].getBatch());
+    finishRecord(channels[shard]);
   }
 
   private void writeBareRecord(ByteWriter output) {

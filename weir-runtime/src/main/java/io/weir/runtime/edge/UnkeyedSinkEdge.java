@@ -24,7 +24,7 @@ final class UnkeyedSinkEdge extends OutputEdge {
   private final ChunkBuilder builder;
   private final long maxInputBytes;
   private final OutputChannel channel;
-  private ByteWriter encoded = new ByteWriter();
+  private ByteWriter encoded = recordLimit.createBuffer();
   private int builderBytes;
   private int builderRecordCount;
 

@@ -25,6 +25,9 @@ import io.weir.state.RecordFraming;
 public final class Records {
   public static final int MAX_KEY_BYTES = 32 * 1024;
 
+  /** A longer record has a frame and a blob of its own, so that it is copied and spilled alone. */
+  public static final int LARGE_RECORD_BYTES = 1024 * 1024;
+
   /** Precedes a chunk among the bare records of a keyed sink. No record has this length. */
   public static final int CHUNK_PREFIX = 0;
 
@@ -150,6 +153,16 @@ public final class Records {
 
   public static int getLength(byte[] array, int start) {
     return RecordFraming.getLength(array, start);
+  }
+
+  /** Returns the start of the last record in a range, or that of its {@link #CHUNK_PREFIX}. */
+  public static int findLastRecord(byte[] array, int start, int end) {
+    int lastStart = start;
+    for (int position = start; position < end; position += getLength(array, position)) {
+      lastStart = position;
+      position += getLength(array, position) == CHUNK_PREFIX ? Integer.BYTES : 0;
+    }
+    return lastStart;
   }
 
   public static boolean hasStamp(byte[] array, int start) {

@@ -46,6 +46,7 @@ public final class Task {
   private final TaskCheckpointer checkpointer;
   private final TaskPacer pacer;
   private final FiringTimer firingTimer;
+  private final OutputReservation outputReservation;
   private final List<EdgeLog> edgeLogs;
   private Operator inputOperator;
   private final long startNanos;
@@ -66,6 +67,7 @@ public final class Task {
     this.setup = setup;
     scheduler = setup.context().scheduler();
     signals = setup.context().signals();
+    outputReservation = new OutputReservation(signals);
     gate = new InputGate(setup);
     chain = new OperatorChain(setup, gate);
     pacer = new TaskPacer(setup, chain);
@@ -161,6 +163,7 @@ public final class Task {
       signals.setCatchingUp(false);
     }
     chain.outputEdges.values().forEach(OutputEdge::pollLog);
+    outputReservation.reserveBytes();
     boolean worked;
     int stepCount = 0;
     do {
@@ -185,6 +188,7 @@ public final class Task {
     finishSlice(sliceStartNanos, backgroundStartNanos);
     firingTimer.recordSlice(outcome, sliceStartNanos, backgroundStartNanos, sliceEndNanos);
     long sliceNanos = sliceEndNanos - sliceStartNanos;
+    outputReservation.finishSlice(hasWorked ? sliceNanos : 0);
     pacer.recordBusyTime(hasWorked || speculated ? sliceNanos : 0, sliceEndNanos);
     pacer.finishSlice(hasWorked ? sliceNanos : 0, sliceEndNanos);
     hasWorked = false;

@@ -49,6 +49,10 @@ public final class JobScope implements Scheduler {
   private final LargeValueBudget largeValues =
       new LargeValueBudget(Runtime.getRuntime().maxMemory());
 
+  /** Separate, since a publication keeps its reservation while the destination is slow. */
+  private final LargeValueBudget blockingLargeValues =
+      new LargeValueBudget(Runtime.getRuntime().maxMemory() / 2);
+
   /** Weak, since scheduled actions keep the scope of a stopped attempt reachable for a time. */
   private volatile WeakReference<Class<?>> jobClass = new WeakReference<>(null);
 
@@ -136,7 +140,7 @@ public final class JobScope implements Scheduler {
     scheduler.executeBlocking(
         () -> {
           String name = Thread.currentThread().getName();
-          runAction(action);
+          blockingLargeValues.runAction(() -> runAction(action));
           if (scheduler instanceof ThreadScheduler) {
             Thread.currentThread().setName(name);
           }

@@ -100,7 +100,7 @@ final class BlockedChannelTest {
             storage,
             new TaskSignals(),
             () -> {});
-    var channel = new OutputChannel(context, maxBatchBytes);
+    var channel = new OutputChannel(context, maxBatchBytes, _ -> {});
     var account = new CreditAccount(context);
     if (windowBytes > 0) {
       account.returnCredit(0, windowBytes);

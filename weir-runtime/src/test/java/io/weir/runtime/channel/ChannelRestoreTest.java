@@ -111,6 +111,28 @@ final class ChannelRestoreTest {
     assertThat(readHashes).isEqualTo(writtenHashes);
   }
 
+  /** Neither end has a blob above a fragment's size, and no small record waits beside it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void sendsALargeRecordAloneAndInFragments(int seed) {
+    var random = new Random(seed);
+    FormatVersion.initializeActive(seed % 2 == 0 ? 4 : 5);
+    windowBytes = 16_000 << random.nextInt(8);
+    var writtenHashes = new ArrayList<Integer>();
+    restoreChannel(List.of(), 0, List.of());
+    for (int round = 0; round < 3; round++) {
+      for (int count = random.nextInt(4); count > 0; count--) {
+        writtenHashes.add(writeRecord(random, random.nextInt(500)));
+      }
+      writtenHashes.add(
+          writeRecord(random, Records.LARGE_RECORD_BYTES + random.nextInt(1, 500_000)));
+      random.ints(random.nextInt(100), 0, 4).forEach(this::advanceChannel);
+      assertThat(checkpointAndRestore()).allMatch(frame -> frame.length <= 64 * 1024);
+    }
+    drainChannel();
+    assertThat(readHashes).isEqualTo(writtenHashes);
+  }
+
   @Test
   void writesTheFormerLayoutUntilTheFormatIsFinalized() {
     byte[] frame = createFrame(new Random(1), 0, 1000);
@@ -193,14 +215,18 @@ final class ChannelRestoreTest {
     assertThat(readHashes).isEmpty();
   }
 
-  private void checkpointAndRestore() {
+  /** Returns the stored frames of both ends. */
+  private List<byte[]> checkpointAndRestore() {
     output.flushProgress(0, OutputChannel.FlushMode.FORCE_RECORDS);
     ChannelState unsent = output.sendMarker(new Marker(1, 1, 0, 0));
     ChannelState received = input.captureState();
     while (!sentFrames.isEmpty()) {
       advanceChannel(0);
     }
-    restoreChannel(readFrames(received), received.position(), readFrames(unsent));
+    List<byte[]> receivedFrames = readFrames(received);
+    List<byte[]> unsentFrames = readFrames(unsent);
+    restoreChannel(receivedFrames, received.position(), unsentFrames);
+    return Stream.concat(receivedFrames.stream(), unsentFrames.stream()).toList();
   }
 
   private void restoreChannel(List<byte[]> received, int position, List<byte[]> unsent) {
@@ -211,7 +237,7 @@ final class ChannelRestoreTest {
     grants.clear();
     logOperations.clear();
     attempt++;
-    output = new OutputChannel(createContext(sentFrames), 4096);
+    output = new OutputChannel(createContext(sentFrames), 4096, _ -> {});
     output.restoreState(new ChannelState(unsent.stream().map(storage::createBlob).toList(), 0));
     input =
         new InputChannel(
@@ -263,7 +289,9 @@ final class ChannelRestoreTest {
     int start = Records.startBareRecord(output.getBatch());
     output.getBatch().writeBytes(value);
     Records.finishRecord(output.getBatch(), start);
-    if (output.isBatchFull()) {
+    if (length > Records.LARGE_RECORD_BYTES) {
+      output.flushLargeRecord(0);
+    } else if (output.isBatchFull()) {
       output.flushBatch(0);
     }
     return Arrays.hashCode(value);

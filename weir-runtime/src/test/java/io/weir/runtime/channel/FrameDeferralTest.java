@@ -67,7 +67,7 @@ final class FrameDeferralTest {
 
   FrameDeferralTest(FrameDeferral.Policy policy) {
     this.policy = policy;
-    channel = new OutputChannel(createContext(dataLink), BATCH_BYTES);
+    channel = new OutputChannel(createContext(dataLink), BATCH_BYTES, _ -> {});
     account = new CreditAccount(createContext(grantLink));
   }
 

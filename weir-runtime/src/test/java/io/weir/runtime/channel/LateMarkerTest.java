@@ -44,7 +44,7 @@ final class LateMarkerTest {
                 1 << 20,
                 createStub(Scheduler.class, Map.of()))
             .openJob("job");
-    output = new OutputChannel(createContext(sentFrames, storage), 16 * 1024);
+    output = new OutputChannel(createContext(sentFrames, storage), 16 * 1024, _ -> {});
     input =
         new InputChannel(
             createContext(grants, storage),

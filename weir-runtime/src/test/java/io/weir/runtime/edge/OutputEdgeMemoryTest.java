@@ -16,6 +16,7 @@ import io.weir.runtime.TestTasks;
 import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.channel.OutputChannel;
+import io.weir.runtime.record.Records;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,8 @@ final class OutputEdgeMemoryTest {
   @Test
   void releasesTheBufferOfALargeSinkRecord() {
     OutputEdge edge = createEdge(SINK_EDGE);
-    edge.accept("x".repeat(100 * MEMORY_BYTES));
+    // A longer record would bypass the buffer.
+    edge.accept("x".repeat(Records.LARGE_RECORD_BYTES - 100));
     edge.accept("x".repeat(MEMORY_BYTES));
     assertThat(bufferLengths).hasSize(2);
     assertThat(bufferLengths.getLast()).isLessThan(4 * MEMORY_BYTES);

@@ -237,7 +237,7 @@ final class CheckpointObject implements ObjectContent, CheckpointPart {
   public void writeTo(WritableByteChannel channel) throws IOException {
     writeHeader(indexOffset, encodeIndex(), channel);
     for (StoredBlob blob : newBlobs.keySet()) {
-      writeBytes(ByteBuffer.wrap(blob.readBytes()), channel);
+      blob.writeTo(channel);
     }
     writeBytes(ByteBuffer.wrap(encodeIndex()), channel);
   }

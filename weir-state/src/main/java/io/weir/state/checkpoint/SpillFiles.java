@@ -5,9 +5,12 @@ import io.weir.state.file.Checksums;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,8 @@ final class SpillFiles {
 
   /** Bounds the disk space that one small blob can keep in use. */
   private static final int MAX_SHARED_BYTES = 512 * 1024;
+
+  private static final int COPY_BYTES = 256 * 1024;
 
   /** The location of one blob. */
   record Range(SpillFile file, long start, int length, int checksum) {}
@@ -86,6 +91,36 @@ final class SpillFiles {
     }
     Checksums.verifyChecksum(bytes, 0, bytes.length, range.checksum, range.file.path.toString());
     return bytes;
+  }
+
+  /** Returns the file of {@code range}, which stays readable after its release. */
+  static RandomAccessFile openRange(Range range) {
+    try {
+      return new RandomAccessFile(range.file.path.toFile(), "r");
+    } catch (IOException exception) {
+      throw new IllegalStateException("cannot open spill file=" + range.file.path, exception);
+    }
+  }
+
+  /** Copies {@code range} in pieces. Throws an IllegalStateException if it is damaged. */
+  static void copyRange(Range range, RandomAccessFile input, WritableByteChannel output)
+      throws IOException {
+    var piece = new byte[Math.min(range.length, COPY_BYTES)];
+    var checksum = new CRC32C();
+    for (int offset = 0; offset < range.length; offset += piece.length) {
+      int length = Math.min(piece.length, range.length - offset);
+      try {
+        input.seek(range.start + offset);
+        input.readFully(piece, 0, length);
+      } catch (IOException exception) {
+        throw new IllegalStateException("cannot read spill file=" + range.file.path, exception);
+      }
+      checksum.update(piece, 0, length);
+      if (offset + length == range.length && (int) checksum.getValue() != range.checksum) {
+        throw new IllegalStateException("spill file=" + range.file.path + " is corrupt");
+      }
+      CheckpointObject.writeBytes(ByteBuffer.wrap(piece, 0, length), output);
+    }
   }
 
   synchronized void releaseRange(Range range) {

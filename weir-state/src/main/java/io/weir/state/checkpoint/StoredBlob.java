@@ -3,12 +3,16 @@ package io.weir.state.checkpoint;
 import io.weir.state.Blob;
 import io.weir.state.file.Checksums;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A blob in memory, in a local spill file, or in the checkpoint object that first contained it. */
 final class StoredBlob implements Blob {
+  private static final int MAX_READ_BYTES = 1024 * 1024;
 
   /** How long the bytes stay in memory. */
   private enum Retention {
@@ -95,7 +99,11 @@ final class StoredBlob implements Blob {
   public synchronized void spillBytes() {
     if (bytes != null && location == null && retention != Retention.REFUSED_BY_DISK) {
       spillRange = storage.getSpillFiles().writeRange(bytes);
-      retention = spillRange == null ? Retention.REFUSED_BY_DISK : retention;
+      if (spillRange == null) {
+        retention = Retention.REFUSED_BY_DISK;
+      } else {
+        checksum = spillRange.checksum();
+      }
     } else if (bytes != null && keepsSpillFile() && referenceCount > 0) {
       spillRange = storage.getSpillFiles().writeCopy(bytes);
     }
@@ -134,6 +142,23 @@ final class StoredBlob implements Blob {
       checksum = cached;
     }
     return cached;
+  }
+
+  /** Does not read a large spilled blob as a whole. Blocks like {@link #readBytes}. */
+  void writeTo(WritableByteChannel channel) throws IOException {
+    SpillFiles.Range range;
+    RandomAccessFile file;
+    synchronized (this) {
+      range = bytes == null && location == null && length > MAX_READ_BYTES ? spillRange : null;
+      file = range == null ? null : SpillFiles.openRange(range);
+    }
+    if (range == null || file == null) {
+      CheckpointObject.writeBytes(ByteBuffer.wrap(readBytes()), channel);
+      return;
+    }
+    try (file) {
+      SpillFiles.copyRange(range, file, channel);
+    }
   }
 
   synchronized @Nullable BlobLocation getLocation() {

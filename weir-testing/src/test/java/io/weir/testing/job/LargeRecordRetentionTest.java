@@ -44,6 +44,7 @@ final class LargeRecordRetentionTest {
       strings = {
         "stateless",
         "map",
+        "ordered",
         "tumbling",
         "sliding",
         "session",
@@ -84,6 +85,10 @@ final class LargeRecordRetentionTest {
                 context.emit(value);
               },
               VALUES);
+      case "ordered" ->
+          left.process("first", String.class, (value, context) -> context.emit(value), VALUES)
+              .keyBy(Integer.class, value -> value.length() + 1)
+              .process(id, String.class, (value, context) -> context.emit(value), VALUES);
       case "tumbling" -> reduceWindows(left, Windows.tumbling(SECOND));
       case "sliding" -> reduceWindows(left, Windows.sliding(SECOND.multipliedBy(2), SECOND));
       case "session" -> reduceWindows(left, Windows.session(SECOND));

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.async;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
@@ -50,7 +51,7 @@ final class InputSegment {
   /** Blocks if the records are spilled. */
   byte[] getArray() {
     if (array == null) {
-      array = requireNonNull(blob).readBytes();
+      array = LargeValueBudget.readBlob(requireNonNull(blob));
     }
     return array;
   }

@@ -7,6 +7,7 @@ import io.weir.runtime.record.Stamp;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.checkpoint.JobStorage;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -45,6 +46,14 @@ final class MergeBuffer {
 
   /** Adds the record with {@code stamp}. It counts as held after {@link #finishRun}. */
   void addRecord(byte[] array, int start, Stamp stamp) {
+    int length = Records.getLength(array, start);
+    if (length > Records.LARGE_RECORD_BYTES) {
+      finishRun();
+      // A later merge would renumber the input runs, and so put them behind this one.
+      mergeRuns(false);
+      addRun(MergeTiers.FINAL_TIER, Arrays.copyOfRange(array, start, start + length));
+      return;
+    }
     if (stamp.isBefore(lastStamp) || openRun.getPosition() >= chunkBytes) {
       finishRun();
     }
@@ -55,18 +64,12 @@ final class MergeBuffer {
   void finishRun() {
     int length = openRun.getPosition();
     if (length > 0) {
-      var run = new SortedRun(nextSequence++, MergeTiers.INPUT_TIER, openRun.toByteArray());
+      byte[] records = openRun.toByteArray();
       if (length > 2 * chunkBytes) {
         openRun = new ByteWriter();
       }
       openRun.setPosition(0);
-      runs.add(run);
-      minLogTime = Math.min(minLogTime, run.getMinLogTime());
-      byteCount += length;
-      heapBytes += length + RUN_OVERHEAD_BYTES;
-      if (heapBytes > memoryBytes.getAsLong()) {
-        spillRuns();
-      }
+      addRun(MergeTiers.INPUT_TIER, records);
     }
   }
 
@@ -124,6 +127,17 @@ final class MergeBuffer {
 
   void releaseBlobs() {
     runs.forEach(SortedRun::releaseBlob);
+  }
+
+  private void addRun(int tier, byte[] records) {
+    var run = new SortedRun(nextSequence++, tier, records);
+    runs.add(run);
+    minLogTime = Math.min(minLogTime, run.getMinLogTime());
+    byteCount += records.length;
+    heapBytes += records.length + RUN_OVERHEAD_BYTES;
+    if (heapBytes > memoryBytes.getAsLong()) {
+      spillRuns();
+    }
   }
 
   private void spillRuns() {

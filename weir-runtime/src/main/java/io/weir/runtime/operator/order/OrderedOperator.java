@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.SinkEncoding;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.operator.OperatorContext;
@@ -71,7 +72,7 @@ public final class OrderedOperator implements Operator {
   private final ReorderBuffer buffer = new ReorderBuffer();
   private final RecordSegments segments;
   private final SpilledRecords spilled;
-  private final RecordCursor released;
+  private final ReleasedRecords released;
   private Frontier awaitedOrigins = new Frontier();
   private long releasedLogTime = Times.END;
   private long inputTime = Times.UNKNOWN;
@@ -113,7 +114,7 @@ public final class OrderedOperator implements Operator {
             : _ -> requireNonNull(inputStamp).get().isNone() ? 0 : Long.MAX_VALUE;
     this.segments = new RecordSegments(context.storage());
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
-    this.released = new RecordCursor(context.record());
+    this.released = new ReleasedRecords(context);
     if (inheritsSortedRecords(context, delegate)) {
       LogTimeSorter.readHeldRecords(context)
           .map(rules.resets()::limitLogTimes)
@@ -129,7 +130,8 @@ public final class OrderedOperator implements Operator {
         byte[] records =
             rules
                 .resets()
-                .limitLogTimes(headers.markRecords(section.blobs().get(index).readBytes()));
+                .limitLogTimes(
+                    headers.markRecords(LargeValueBudget.readBlob(section.blobs().get(index))));
         restoreRecords(rules.stampRule().apply(adaptShardKeys(context, records)));
       }
     }
@@ -267,7 +269,7 @@ public final class OrderedOperator implements Operator {
     var limits = new Frontier();
     spilled.lowerFrontier(limits);
     limits.lowerToRecords(held.getArray(), 0, held.getPosition());
-    limits.lowerToRecords(released.getArray(), released.getPosition(), released.getEnd());
+    released.lowerFrontier(limits);
     frontier.limitTo(limits);
     stamped.limitFrontier(frontier);
   }
@@ -276,9 +278,7 @@ public final class OrderedOperator implements Operator {
   public void writeSnapshot(SnapshotWriter snapshot) {
     preparedSnapshot = false;
     var blobs = new ArrayList<Integer>();
-    if (released.hasNext()) {
-      blobs.add(snapshot.addCopy(released.getArray(), released.getPosition(), released.getEnd()));
-    }
+    released.writeRecords(snapshot, blobs);
     spilled.listBlobs().forEach(blob -> blobs.add(snapshot.addBlob(blob)));
     segments
         .updateBlobs(buffer.getHeldRecords())
@@ -307,6 +307,7 @@ public final class OrderedOperator implements Operator {
   @Override
   public void close() {
     spilled.listBlobs().forEach(Blob::releaseBlob);
+    released.releaseBlobs();
     segments.releaseBlobs();
     stamped.releaseBlobs();
     delegate.close();
@@ -385,7 +386,7 @@ public final class OrderedOperator implements Operator {
       }
     }
     releaseAggregationResults(output);
-    released.wrapRange(output.getArray(), 0, output.getPosition());
+    released.setRecords(output);
     spillIfFull();
     bytesAfterRelease = buffer.getHeldRecords().getPosition();
     updateDelegateTime();
@@ -450,12 +451,13 @@ public final class OrderedOperator implements Operator {
   }
 
   private boolean feedDelegate() {
-    if (!released.hasNext() || !delegate.acceptsInput(0)) {
-      return false;
+    boolean feeds = released.hasNext() && delegate.acceptsInput(0);
+    if (feeds) {
+      delegate.processRecords(0, released.openCursor());
+      updateDelegateTime();
     }
-    delegate.processRecords(0, released);
-    updateDelegateTime();
-    return true;
+    released.closeCursor();
+    return feeds;
   }
 
   private void updateDelegateTime() {

@@ -3,6 +3,7 @@ package io.weir.runtime.operator.order;
 import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Stamp;
@@ -149,6 +150,7 @@ final class SortedRun implements Comparable<SortedRun> {
 
   byte[] loadRecords() {
     if (records == null) {
+      LargeValueBudget.reserveBytes(length);
       records = requireNonNull(blob).readBytes();
     }
     return records;

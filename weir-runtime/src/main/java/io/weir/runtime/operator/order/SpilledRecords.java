@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.order;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.record.Frontier;
 import io.weir.runtime.record.Origins;
 import io.weir.runtime.record.Records;
@@ -20,8 +21,8 @@ import org.agrona.collections.LongHashSet;
  * <p>A chunk with a waiting record holds back the later chunks. Only a scan skips it, and treats
  * the next one as the first.
  *
- * <p>Once a release has changed the oldest chunk, it stays in memory, and checkpoints refer to the
- * stored ranges of its remaining records.
+ * <p>Once a release has changed the oldest chunk, it stays in memory unless it has a large record,
+ * and checkpoints refer to the stored ranges of its remaining records.
  */
 final class SpilledRecords {
   /** Ends a scan after about 10 s, since its reads grow with the square of the chunk count. */
@@ -115,7 +116,7 @@ final class SpilledRecords {
    */
   Frontier releaseRecords(IntToLongFunction frontier, ReorderBuffer newest, ByteWriter output) {
     Blob blob = chunks.get(skippedCount).blob();
-    byte[] records = blob.readBytes();
+    byte[] records = LargeValueBudget.readBlob(blob);
     var first = new FirstChunk(records, 2 * chunkBytes);
     boolean moved = movePredecessors(first, newest);
     ReorderBuffer buffer = first.getBuffer();
@@ -123,7 +124,10 @@ final class SpilledRecords {
     int heldBytes = buffer.getHeldRecords().getPosition();
     // Checkpoints upload an unchanged blob only once.
     if (moved || heldBytes < blob.getLength()) {
-      if (skippedCount == 0) {
+      if (skippedCount == 0 && heldBytes > 2 * chunkBytes + Records.LARGE_RECORD_BYTES) {
+        residentSegments.releaseBlobs();
+        residentBlobs = List.of();
+      } else if (skippedCount == 0) {
         if (residentBlobs.isEmpty() && heldBytes > 0) {
           residentSegments.startFromBlob(blob, records);
         }
@@ -157,7 +161,7 @@ final class SpilledRecords {
       Chunk chunk = chunks.get(index);
       var others = new ReorderBuffer();
       if (first.mayFollow(chunk.minOffsets())
-          && first.movePredecessors(chunk.blob().readBytes(), others)) {
+          && first.movePredecessors(LargeValueBudget.readBlob(chunk.blob()), others)) {
         moved = true;
         dropChunk(index);
         index -= addChunk(index, others.takeRecords()) ? 0 : 1;
@@ -180,7 +184,7 @@ final class SpilledRecords {
     }
     LongHashSet keys = buffer.findPassedKeys(frontier);
     for (int index = 0; index < skippedCount && blockedKeys.size() < keys.size(); index++) {
-      byte[] records = chunks.get(index).blob().readBytes();
+      byte[] records = LargeValueBudget.readBlob(chunks.get(index).blob());
       rereadBytes += records.length;
       for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
         long keyHash = Records.computeKeyHash(records, start);

@@ -1,5 +1,7 @@
 package io.weir.runtime.operator.sink;
 
+import io.weir.runtime.channel.LargeValueBudget;
+import io.weir.runtime.record.Records;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,6 +10,9 @@ import java.util.List;
  * that holds any.
  */
 record ChunkRange(long lastSequence, List<ChunkPack> packs) {
+  /** A pack without a large record is smaller, and within its task's memory. */
+  private static final int MIN_RESERVED_BYTES = 3 * Records.LARGE_RECORD_BYTES;
+
   /** Returns the chunks of this range that follow {@code sequence}. May block. */
   List<byte[]> readChunksAfter(long sequence) {
     var chunks = new ArrayList<byte[]>();
@@ -15,6 +20,9 @@ record ChunkRange(long lastSequence, List<ChunkPack> packs) {
       int start = Math.clamp(sequence - pack.getPrecedingSequence(), 0, pack.chunkCount());
       int end = Math.clamp(lastSequence - pack.getPrecedingSequence(), 0, pack.chunkCount());
       if (start < end) {
+        if (pack.blob().getLength() >= MIN_RESERVED_BYTES) {
+          LargeValueBudget.reserveBytes(pack.blob().getLength());
+        }
         chunks.addAll(pack.readChunks().subList(start, end));
       }
     }

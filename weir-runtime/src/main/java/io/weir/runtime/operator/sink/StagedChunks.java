@@ -1,6 +1,7 @@
 package io.weir.runtime.operator.sink;
 
 import io.weir.runtime.operator.ResidentBlobs;
+import io.weir.runtime.record.Records;
 import io.weir.state.checkpoint.JobStorage;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -101,6 +102,10 @@ final class StagedChunks {
   }
 
   void addChunk(byte[] chunk) {
+    if (chunk.length > Records.LARGE_RECORD_BYTES) {
+      // A merge would copy it twice.
+      sealTail();
+    }
     addToTail(
         new Entry(new ChunkPack(++lastSequence, 1, storage.createBlob(chunk)), snapshotIndex));
     boolean lagging = snapshotIndex - entries.getFirst().snapshotIndex() >= MERGE_FACTOR;

@@ -13,4 +13,5 @@
 - **Test.** `LargeVersionHeapTest` with its original job, and `LargeValueBudgetTest`.
 - **Cost.** A `512m` worker processes two values of 10 MB of one job at a time, also if its function blocks. A waiting task handles no marker. Each action reads one more thread-local value; not timed.
 - **Not covered.** Large values of other state, and those that a function creates, have only the scheduler's limit. A broadcast join holds the versions of a whole batch of lookups.
-- **Open.** 64 senders of 16 MB records still ended a default worker in 1 of 2 runs with this fix, at a load average above 150. That run has no dump. A record that is split as it is encoded has no reservation, since its task would wait with it on the heap.
+- **Senders.** 64 senders of 16 MB records still ended a default worker in 1 of 2 runs, at a load average above 150. A task cannot wait once its record exists. It now reserves the size of its previous large record before a slice, and [holds two copies instead of four](large-records-end-workers.md).
+  Making new actions wait while the budget is overdrawn was rejected: all would then start at once, without a reservation.

@@ -2,6 +2,7 @@
 
 - **Found by** independent testing of c5f77139.
 - **Symptom.** A million rows of 45 bytes ended a worker of `96m` with 4 shards, and one of `192m` with 16.
-- **Cause.** By the code, without a heap dump: `TableWriter.publishChunks` holds several copies of a chunk as strings, in all shards at once.
-- **Open.** No fix has been tried.
-- **Test.** `HeapLimitTest`, an expected failure.
+- **Cause.** A chunk can be as large as its task's memory, and `TableWriter` held about 15 copies of it as strings and rows, in all shards at once.
+- **Fix.** A request has at most an eighth of the task's memory. The rows of a larger chunk are parsed as they are sent, in several requests of one transaction.
+- **Test.** `LargeChunkTest` and `HeapLimitTest`.
+- **Cost.** Below 4 MiB of task memory, a backlog takes more requests. A worker that is paused between two of them holds its shard's lock for up to 30 s.

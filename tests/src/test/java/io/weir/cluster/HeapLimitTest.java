@@ -3,6 +3,7 @@ package io.weir.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.weir.cli.cluster.LocalCluster;
 import io.weir.cluster.HeapLimitJob.Row;
 import io.weir.cluster.HeapLimitJob.Shape;
@@ -64,17 +65,16 @@ final class HeapLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "large-records-end-workers",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
+  void refusesRecordsAboveAnEighthOfTheHeap() throws Exception {
+    writeLargeRecords(60_000_000);
+    assertThat(runJob(Shape.RUNNING_COUNT, "1g", "").path("errors").toString())
+        .contains("maxRecordBytes=", "source=input", "offset=");
+  }
+
+  @Test
   void survivesLargeRecordsBeforeAKeyedSink() throws Exception {
-    for (int file = 0; file < 2; file++) {
-      int firstKey = 4 * file;
-      writeRows(
-          "input/" + file + ".csv", 4, index -> new Row(index, firstKey + index, 0, 1, 60_000_000));
-    }
-    runJob(Shape.RUNNING_COUNT, "1g", "");
+    writeLargeRecords(36_000_000);
+    assertThat(runJob(Shape.RUNNING_COUNT, "1g", "").path("state").asText()).isEqualTo("FINISHED");
   }
 
   @Test
@@ -84,10 +84,6 @@ final class HeapLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "burst-before-map-async-exhausts-heap",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
   void survivesABurstOfSmallFrames() throws Exception {
     writeRows("input/0.csv", 2, index -> new Row(index, 0, 1, 1_000_000, 250));
     runJob(Shape.CALLS, "192m", "");
@@ -116,22 +112,15 @@ final class HeapLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "followed-files-exhaust-heap",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
   void survivesManyFollowedFiles() throws Exception {
     for (int file = 0; file < 20_000; file++) {
       writeRows("input/" + file + ".csv", 220, _ -> new Row(1_700_000_000_000L, 0, 0, 0, 0));
     }
-    runJob(Shape.FOLLOWED_FILES, "96m", "");
+    assertThat(runJob(Shape.FOLLOWED_FILES, "96m", "").path("refusal").asText())
+        .contains("maxFileCount=", "--worker-memory");
   }
 
   @Test
-  @ExpectedFailure(
-      value = "postgres-backlog-exhausts-heap",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
   void survivesABacklogOfSmallRows() throws Exception {
     writeRows("input/0.csv", 2000, index -> new Row(index, 0, 1, 1000, 20));
     try (var postgres = new PostgresServer()) {
@@ -149,22 +138,23 @@ final class HeapLimitTest {
                   .formatted(workerMemory, TestPorts.reservePorts()))
           .requireSuccess();
       Path log = directory.resolve("cluster/logs/worker-1.log");
-      Process submission =
-          cluster
-              .startWeir(
-                  "job submit %s --name job --param directory=%s --param shape=%s%s"
-                      .formatted(
-                          JobJars.writeJar(HeapLimitJob.class, directory),
-                          directory,
-                          shape,
-                          options))
-              .process();
+      TestCluster.Command command =
+          cluster.startWeir(
+              "job submit %s --name job --param directory=%s --param shape=%s%s"
+                  .formatted(
+                      JobJars.writeJar(HeapLimitJob.class, directory), directory, shape, options));
+      Process submission = command.process();
       var client = LocalCluster.openCluster(directory.resolve("cluster")).createClient();
       try {
         long endNanos = Long.MAX_VALUE;
         while (true) {
           boolean isSubmitted = !submission.isAlive();
           assertThat(Files.readString(log)).as(EXHAUSTED_HEAP).doesNotContain("OutOfMemoryError");
+          if (isSubmitted && submission.exitValue() != 0) {
+            String refusal = command.awaitResult().output();
+            assertThat(refusal).contains("memory");
+            return JsonNodeFactory.instance.objectNode().put("refusal", refusal);
+          }
           if (isSubmitted) {
             endNanos = Math.min(endNanos, System.nanoTime() + OBSERVATION_TIME.toNanos());
             JsonNode status = client.getJson("/api/jobs/job");
@@ -182,6 +172,14 @@ final class HeapLimitTest {
       } finally {
         submission.destroyForcibly();
       }
+    }
+  }
+
+  private void writeLargeRecords(int length) throws IOException {
+    for (int file = 0; file < 2; file++) {
+      int firstKey = 4 * file;
+      writeRows(
+          "input/" + file + ".csv", 4, index -> new Row(index, firstKey + index, 0, 1, length));
     }
   }
 

@@ -131,7 +131,7 @@ public final class Coordinator {
 
   /**
    * Stops this replica's leadership for good, once no region is between the fence of an attempt and
-   * its next record: a successor would have to fail that attempt. Thread-safe.
+   * its next record: it would commit nothing until the next election. Thread-safe.
    */
   public CompletableFuture<Boolean> stopLeading() {
     mailbox.execute(this::stopAfterTransitions);

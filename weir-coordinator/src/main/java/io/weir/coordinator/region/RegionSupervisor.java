@@ -88,9 +88,6 @@ public final class RegionSupervisor {
     progress = new CommitProgress(period::getMillis, record.version() == 1);
     state = RegionState.createInitialState(record);
     activateRecord(record);
-    if (state instanceof Running && commitLog.isFenced(record.getRegionId())) {
-      failAttempt(createClusterError("a change of leader interrupted a transition"));
-    }
   }
 
   public RegionRecord getRecord() {
@@ -371,7 +368,7 @@ public final class RegionSupervisor {
       if (policy.allowsRestart(awaiting, period.getMillis())) {
         replaceAttempt(false);
       }
-    } else if (policy.requiresReplacement()) {
+    } else if (policy.requiresReplacement(commitLog.isFenced(record.getRegionId()))) {
       replaceAttempt(false);
     } else if (updateCount == 0 && policy.requiresRebalancing()) {
       replaceAttempt(true);

@@ -19,10 +19,14 @@ record ReplacementPolicy(
         && (CrashHistory.describesEnd(state.failure().error()) || fenceCheck.getAsBoolean());
   }
 
-  /** Returns true if a running attempt must end, or leave an excluded worker. */
-  boolean requiresReplacement() {
+  /**
+   * Returns true if a running attempt must end, or leave an excluded worker.
+   *
+   * @param fenced true if an earlier leader has begun a transition, which this one continues
+   */
+  boolean requiresReplacement(boolean fenced) {
     return stopping
-        || (hasOutlivedRequest() && attempt.getMigrationPolicy().hasEnoughWorkers())
+        || ((fenced || hasOutlivedRequest()) && attempt.getMigrationPolicy().hasEnoughWorkers())
         || (!halts.hasRequest() && attempt.prepareEvacuation() && fenceCheck.getAsBoolean());
   }
 

@@ -220,6 +220,24 @@ final class SavepointSafetyTest {
   }
 
   @Test
+  void releasesItsPinAfterAnOutageOfTheStore() throws IOException {
+    var scenario = new RescueScenario(1, directory);
+    String prefix = StoreLayout.getPinPrefix(scenario.cluster.getLastRecord().getRegionId());
+    var location = new MemoryStore(() -> {});
+    CompletableFuture<?> savepoint =
+        scenario.cluster.callLeader(leader -> leader.createSavepoint("job", location));
+    scenario.cluster.store.listingErrorFilter = listed -> listed.equals(prefix);
+    scenario.waitUntil(savepoint::isDone);
+    scenario.advanceClock(2000);
+    scenario.cluster.store.listingErrorFilter = _ -> false;
+    assertThat(scenario.cluster.store.listObjects(prefix, "")).isNotEmpty();
+
+    scenario.advanceClock(10_000);
+
+    assertThat(scenario.cluster.store.listObjects(prefix, "")).isEmpty();
+  }
+
+  @Test
   void keepsAPinThatADeposedLeaderListsLate() throws IOException {
     var cluster = new ScriptedCluster(1);
     String jobId = cluster.submitJob("job");

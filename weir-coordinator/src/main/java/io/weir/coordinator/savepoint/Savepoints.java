@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies checkpoints between jobs and savepoints. Results complete in the mailbox. */
 public final class Savepoints {
+  private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final int PARALLEL_COPY_COUNT = 8;
 
   /** Copies outlast a leadership period, so these cover the process. */
@@ -76,7 +79,7 @@ public final class Savepoints {
             .callStore(() -> StoreLayout.listPins(store, regionId))
             // A deposed leader's listing may have the pins of its successor.
             .thenCompose(pins -> period.confirmPeriod().thenApply(_ -> pins))
-            .thenCompose(names -> period.runInStore(() -> store.deleteObjects(names)));
+            .thenCompose(names -> runDeletion(() -> store.deleteObjects(names)));
     cleanup = CompletableFuture.allOf(cleanup, deleted.exceptionally(_ -> null));
   }
 
@@ -162,8 +165,27 @@ public final class Savepoints {
 
   private void releasePins(List<String> regionIds, HaltRequest.Pin pin) {
     for (String regionId : regionIds) {
-      var _ = period.runInStore(() -> jobStore.deletePin(regionId, pin.pinId()));
+      var _ = runDeletion(() -> jobStore.deletePin(regionId, pin.pinId()));
     }
+  }
+
+  /**
+   * Repeats a failed deletion of pins, which would keep their checkpoints until the next election.
+   * The result is that of the first try.
+   */
+  private CompletableFuture<?> runDeletion(LeadershipPeriod.BlockingAction deletion) {
+    return period
+        .runInStore(deletion)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                period.scheduleAction(
+                    DELETION_RETRY_NANOS,
+                    () -> {
+                      var _ = runDeletion(deletion);
+                    });
+              }
+            });
   }
 
   /** Refuses a {@code target} that {@link #createSavepoint} would refuse now, or cannot write. */

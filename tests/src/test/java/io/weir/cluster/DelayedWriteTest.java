@@ -2,6 +2,7 @@ package io.weir.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
@@ -22,9 +23,6 @@ final class DelayedWriteTest {
   private final ObjectStore store = new MemoryStore(() -> {});
 
   @Test
-  @ExpectedFailure(
-      value = "delayed-duplicate-write",
-      message = "a process at address=former has replaced coordinator id=a")
   void keepsTheRegistrationOfAMovedCoordinator() throws Exception {
     String name = "coordinator/registrations/a";
     startReplica("former");
@@ -34,6 +32,18 @@ final class DelayedWriteTest {
     store.putObject(name, ObjectContent.wrapBytes(duplicate));
 
     assertThatNoException().isThrownBy(() -> moved.renewRegistration(store));
+    assertThat(store.readObject(name)).isNotEqualTo(duplicate);
+  }
+
+  @Test
+  void endsAMovedCoordinatorOnceItsFormerAddressIsUsedAgain() throws Exception {
+    startReplica("former");
+    Membership moved = startReplica("moved");
+
+    startReplica("former");
+
+    assertThatThrownBy(() -> moved.renewRegistration(store))
+        .hasMessage("a process at address=former has replaced coordinator id=a");
   }
 
   @Test

@@ -59,6 +59,7 @@ public final class Membership {
   private final ReplicaRegistry.Registration registration;
   private final BooleanSupplier peerProbe;
   private final Sleeper sleeper;
+  private volatile String startName = "";
 
   /** {@code peerProbe} returns true if another of the configured coordinators has joined. */
   public Membership(Settings settings, BooleanSupplier peerProbe, Sleeper sleeper) {
@@ -95,6 +96,7 @@ public final class Membership {
     }
     ClusterIdentity.checkConditionalWrites(store);
     checkRegistration(store, local.isPresent());
+    startName = ReplicaRegistry.recordStart(store, settings.replicaId());
     // Also an equal registration is written, so that an earlier release refuses its format version.
     ReplicaRegistry.writeRegistration(store, settings.replicaId(), registration);
     if (!hasFormatVersion) {
@@ -120,9 +122,13 @@ public final class Membership {
     Optional<ReplicaRegistry.Registration> stored =
         ReplicaRegistry.readRegistration(store, settings.replicaId());
     if (stored.isPresent() && !stored.get().equals(registration)) {
-      throw new IllegalStateException(
-          "a process at address=%s has replaced coordinator id=%s"
-              .formatted(stored.get().address(), settings.replicaId()));
+      if (!ReplicaRegistry.isLastStart(store, settings.replicaId(), startName)) {
+        throw new IllegalStateException(
+            "a process at address=%s has replaced coordinator id=%s"
+                .formatted(stored.get().address(), settings.replicaId()));
+      }
+      LOGGER.warn("a delayed write has registered address={} again", stored.get().address());
+      ReplicaRegistry.writeRegistration(store, settings.replicaId(), registration);
     }
     answerChallenge(store);
   }

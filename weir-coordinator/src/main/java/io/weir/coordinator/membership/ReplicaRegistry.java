@@ -4,6 +4,8 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.raft.LogWitness;
+import io.weir.protocol.format.FormatVersion;
+import io.weir.protocol.job.StoreLayout;
 import io.weir.protocol.job.StoredFormat;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +21,12 @@ import java.util.UUID;
  */
 final class ReplicaRegistry {
   static final String REGISTRATION_PREFIX = "coordinator/registrations/";
+
+  /**
+   * An empty object for each start of a replica, with a rising generation in its name. Unlike the
+   * registration, the last one cannot be undone by the delayed duplicate of an earlier write.
+   */
+  private static final String START_PREFIX = "coordinator/starts/";
 
   private static final String CHALLENGE_PREFIX = "coordinator/challenges/";
 
@@ -46,6 +54,22 @@ final class ReplicaRegistry {
       throws IOException {
     return ClusterIdentity.readIfPresent(store, REGISTRATION_PREFIX + replicaId)
         .map(bytes -> StoredFormat.decodeValue(Registration.class, bytes));
+  }
+
+  /** Must precede {@link #writeRegistration}. Returns the name for {@link #isLastStart}. */
+  static String recordStart(ObjectStore store, String replicaId) throws IOException {
+    List<String> earlier = listStarts(store, replicaId);
+    long generation = earlier.isEmpty() ? 1 : StoreLayout.parseCheckpointId(earlier.getLast()) + 1;
+    String name =
+        START_PREFIX + replicaId + "/" + StoreLayout.formatId(generation) + "-" + UUID.randomUUID();
+    store.putObject(name, ObjectContent.wrapBytes(new byte[0]));
+    return name;
+  }
+
+  /** Returns false until the format version excludes the releases that record no start. */
+  static boolean isLastStart(ObjectStore store, String replicaId, String name) throws IOException {
+    List<String> names = listStarts(store, replicaId);
+    return FormatVersion.isActive(5) && !names.isEmpty() && names.getLast().equals(name);
   }
 
   static void writeRegistration(ObjectStore store, String replicaId, Registration registration)
@@ -99,6 +123,12 @@ final class ReplicaRegistry {
           ObjectContent.wrapBytes(new byte[0]));
       store.putObject(CHALLENGE_PREFIX + replicaId, ObjectContent.wrapBytes(ANSWER));
     }
+  }
+
+  private static List<String> listStarts(ObjectStore store, String replicaId) throws IOException {
+    return store.listObjects(START_PREFIX + replicaId + "/", "").stream()
+        .map(ObjectInfo::name)
+        .toList();
   }
 
   private static List<ObjectInfo> listAnswers(ObjectStore store, String replicaId)

@@ -75,7 +75,7 @@ public record JobRequest(
               .formatted(name, spec.name()));
     }
     Map<String, String> merged = RuntimeParameters.selectPersistent(spec.parameters());
-    if (parallelism != null && parallelism > 0) {
+    if (parallelism != null) {
       merged.remove(RuntimeParameters.AUTO_PARALLELISM);
     }
     merged.putAll(Objects.requireNonNullElse(parameters, Map.of()));

@@ -12,10 +12,13 @@ import io.weir.api.store.ObjectStore;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.network.ClusterSecret;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +55,13 @@ public final class ApiServer implements AutoCloseable {
   private final ScheduledExecutorService sampler =
       Executors.newScheduledThreadPool(3, Thread.ofVirtual().factory());
 
+  /**
+   * Runs what may use a file system. A virtual thread keeps its carrier during such a call, so a
+   * hung mount would otherwise stop all requests, and the liveness probe with them.
+   */
+  private final ExecutorService fileSystemThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("api-", 0).factory());
+
   /** {@code peers} addresses all coordinators, which may include this one. */
   public ApiServer(
       ClusterControl control, ObjectStore store, ClusterSecret secret, ApiClient peers) {
@@ -74,8 +84,7 @@ public final class ApiServer implements AutoCloseable {
     this.control = control;
     this.secret = secret;
     this.peers = peers;
-    savepoints =
-        new SavepointScheduler(control, System::currentTimeMillis, Thread::startVirtualThread);
+    savepoints = new SavepointScheduler(control, System::currentTimeMillis, fileSystemThreads);
     routes = new ApiRoutes(control, store, savepoints, monitor);
     pauses = new PauseDetector(nanoClock);
     var _ =
@@ -96,6 +105,7 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     sampler.shutdownNow();
     service.close();
+    fileSystemThreads.shutdown();
   }
 
   private Response routeRequest(HttpExchange exchange) throws IOException {
@@ -131,7 +141,7 @@ public final class ApiServer implements AutoCloseable {
             ? readBody(exchange, path.equals("/api/jars") ? MAX_JAR_BYTES : MAX_REQUEST_BYTES)
             : null;
     if (!path.startsWith("/api/") || control.isLeader()) {
-      return routes.handleRequest(method, path, body == null ? new byte[0] : body);
+      return callRoute(method, path, body == null ? new byte[0] : body);
     }
     if (exchange.getRequestHeaders().containsKey(LEADER_ONLY_HEADER)) {
       throw new HttpException(
@@ -147,6 +157,22 @@ public final class ApiServer implements AutoCloseable {
           "this coordinator was paused and does not forward a request that may be outdated: repeat it in a few seconds");
     }
     return peers.forwardRequest(leaderUrl, path, body);
+  }
+
+  private Response callRoute(String method, String path, byte[] body) throws IOException {
+    try {
+      return fileSystemThreads.submit(() -> routes.handleRequest(method, path, body)).get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException exception) {
+      switch (exception.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw new IllegalStateException(exception);
+      }
+    }
   }
 
   /** A rolling restart may stop the next replica only once this one counts for the majority. */

@@ -1,6 +1,7 @@
 package io.weir.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.weir.coordinator.raft.ReplicaStatus;
@@ -21,8 +22,11 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +156,48 @@ class ApiServerTest {
     assertThat(
             new JobRequest(null, null, null, null, 2, null, null, null).applyTo(spec).parameters())
         .isEmpty();
+    assertThat(
+            new JobRequest(null, null, null, null, 0, null, null, null).applyTo(spec).parameters())
+        .isEmpty();
+    assertThat(
+            new JobRequest(null, null, automatic, null, 0, null, null, null)
+                .applyTo(spec)
+                .parameters())
+        .isEqualTo(automatic);
+  }
+
+  /** Opening a FIFO without a writer blocks in the kernel, like a call to a hung mount. */
+  @Test
+  void answersItsProbeWhileRequestsBlockInTheFileSystem(@TempDir Path directory) throws Exception {
+    Path fifo = directory.resolve("fifo");
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    var started = new Semaphore(0);
+    controls.getFirst().leader = true;
+    controls.getFirst().stopListener =
+        () -> {
+          started.release();
+          assertThatNoException().isThrownBy(() -> FileChannel.open(fifo).close());
+        };
+    int requestCount = Runtime.getRuntime().availableProcessors();
+    HttpRequest stop =
+        HttpRequest.newBuilder(URI.create(urls.getFirst() + "/api/jobs/sample/stop"))
+            .header("Authorization", "Bearer " + token)
+            .POST(HttpRequest.BodyPublishers.noBody())
+            .build();
+    List<CompletableFuture<HttpResponse<Void>>> stops =
+        IntStream.range(0, requestCount)
+            .mapToObj(_ -> http.sendAsync(stop, HttpResponse.BodyHandlers.discarding()))
+            .toList();
+    try {
+      assertThat(started.tryAcquire(requestCount, 30, TimeUnit.SECONDS)).isTrue();
+      HttpRequest probe = HttpRequest.newBuilder(URI.create(urls.getFirst() + "/health")).build();
+      assertThat(http.sendAsync(probe, HttpResponse.BodyHandlers.discarding()))
+          .succeedsWithin(Duration.ofSeconds(30));
+    } finally {
+      try (var _ = FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        stops.forEach(CompletableFuture::join);
+      }
+    }
   }
 
   @Test

@@ -184,6 +184,12 @@ final class ScriptedWorker implements JobHost {
   }
 
   @Override
+  public CompletableFuture<String> compareKeys(
+      JobSpec job, JobPlan plan, JobSpec previousJob, JobPlan previousPlan) {
+    return CompletableFuture.completedFuture("");
+  }
+
+  @Override
   public CompletableFuture<String> findRefusal(JobSpec job, JobPlan plan) {
     return CompletableFuture.completedFuture("");
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,16 @@ public interface Source<T> {
       ToLongFunction<? super T> timeFunction,
       Duration timeout,
       LongConsumer timeConsumer)
+      throws IOException {}
+
+  /**
+   * Passes some of the first valid records that the log still has to {@code visitor}, until it
+   * returns false. An update compares its key functions with the former ones on them. It must
+   * change nothing, and may block for seconds.
+   *
+   * @param startOffsets those of {@link #fetchStartRanges}, or none for the earliest offsets
+   */
+  default void scanFirstRecords(List<Long> startOffsets, Predicate<? super T> visitor)
       throws IOException {}
 
   /**

@@ -39,6 +39,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
@@ -257,6 +258,27 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
     }
   }
 
+  @Override
+  public void scanFirstRecords(List<Long> startOffsets, Predicate<? super T> visitor)
+      throws IOException {
+    try (var client = new BrokerClient(settings)) {
+      new StartResolver(client, topic)
+          .scanFirstRecords(
+              startOffsets,
+              (partition, record) -> {
+                T value;
+                try {
+                  value = decodeValue(partition, record);
+                } catch (UncheckedIOException unavailable) {
+                  throw unavailable;
+                } catch (RuntimeException _) {
+                  return true;
+                }
+                return value == null || visitor.test(value);
+              });
+    }
+  }
+
   /**
    * Returns {@link StartResolver#NO_TIME} for a heartbeat, a deletion or a malformed record, and
    * {@link StartResolver#UNKNOWN_TIME} for one that would fail the job.
@@ -265,9 +287,22 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
       int partition,
       org.apache.kafka.common.record.internal.Record record,
       ToLongFunction<? super T> timeFunction) {
+    try {
+      T value = decodeValue(partition, record);
+      return value == null ? StartResolver.NO_TIME : timeFunction.applyAsLong(value);
+    } catch (UncheckedIOException unavailable) {
+      throw unavailable;
+    } catch (RuntimeException _) {
+      return StartResolver.UNKNOWN_TIME;
+    }
+  }
+
+  /** Returns null for a heartbeat, a deletion or a malformed record. */
+  private @Nullable T decodeValue(
+      int partition, org.apache.kafka.common.record.internal.Record record) {
     if ((!record.hasKey() && record.valueSize() <= 0)
         || (!record.hasValue() && format.keyDecoder() != null)) {
-      return StartResolver.NO_TIME;
+      return null;
     }
     KafkaRecord copy =
         KafkaRecord.of(
@@ -280,14 +315,9 @@ public final class KafkaSource<T> implements Source<T>, ServerIdProvider {
                 .map(header -> new KafkaHeader(header.key(), header.value()))
                 .toList());
     try {
-      T value = format.recordDecoder().decodeRecord(copy);
-      return value == null ? StartResolver.NO_TIME : timeFunction.applyAsLong(value);
+      return format.recordDecoder().decodeRecord(copy);
     } catch (MalformedRecordException _) {
-      return StartResolver.NO_TIME;
-    } catch (UncheckedIOException unavailable) {
-      throw unavailable;
-    } catch (RuntimeException _) {
-      return StartResolver.UNKNOWN_TIME;
+      return null;
     }
   }
 

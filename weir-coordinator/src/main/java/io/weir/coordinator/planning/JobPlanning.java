@@ -12,6 +12,7 @@ import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.JobSpec;
+import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.PlannedJob;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.net.NodeAddress;
@@ -27,18 +28,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has workers build and plan job graphs, so that no user code runs in a coordinator. Results
  * complete in the mailbox.
  */
 public final class JobPlanning {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobPlanning.class);
   private static final long PLAN_TIMEOUT_SECONDS = 60;
   private static final long RESTORE_CHECK_TIMEOUT_SECONDS = 180;
   private static final long CONNECTION_CHECK_TIMEOUT_SECONDS = 60;
   private static final long WARM_UP_TIMEOUT_SECONDS = 10;
 
   private static final long PREPARATION_TIMEOUT_SECONDS = 30;
+  private static final long KEY_COMPARISON_TIMEOUT_SECONDS = 5;
   private static final long SLOW_PLAN_MILLIS = 2000;
 
   /** A request that silences its workers must not pass through all of them. */
@@ -144,6 +149,40 @@ public final class JobPlanning {
                 failure.getCause() instanceof RefusedCodeException refused
                     ? CompletableFuture.completedFuture(refused.getMessage())
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Refuses {@code change} if its key functions differ from those of {@code previousJob} on records
+   * of its sources. An update must not depend on that JAR or on those records, so any other failure
+   * accepts it.
+   */
+  public CompletableFuture<?> compareKeys(
+      RegionChange change, JobSpec previousJob, JobPlan previousPlan) {
+    if (!FormatVersion.isActive(5)
+        || previousPlan.operators().stream()
+            .noneMatch(OperatorDescription.Keyed.class::isInstance)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return callAnyWorker(
+            change.spec(),
+            requestId ->
+                new ControlMessage.KeyComparisonRequest(
+                    requestId, change.spec(), change.plan(), previousJob, previousPlan),
+            KEY_COMPARISON_TIMEOUT_SECONDS,
+            1)
+        .handle(
+            (_, failure) -> {
+              if (failure != null && failure.getCause() instanceof RefusedCodeException refused) {
+                throw new RefusalException(String.valueOf(refused.getMessage()));
+              }
+              if (failure != null) {
+                // The message may contain secret parameters.
+                LOGGER.warn(
+                    "job={} is updated without a comparison of its key functions on its input",
+                    change.spec().name());
+              }
+              return true;
+            });
   }
 
   public CompletableFuture<PlannedJob> planJob(JobSpec spec, @Nullable JobPlan previousPlan) {

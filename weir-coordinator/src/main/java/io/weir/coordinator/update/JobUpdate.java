@@ -95,7 +95,8 @@ public final class JobUpdate {
                             planning, createPlanningSpec(), previous, this::getRegionId)
                         .thenCompose(
                             planned ->
-                                warmUpWorkers(planned)
+                                CompletableFuture.allOf(
+                                        compareKeys(previous, planned), warmUpWorkers(planned))
                                     .thenCompose(_ -> prepareRegions(planned))
                                     .thenCompose(_ -> replaceRegions(previous, planned, resumes))
                                     .thenApply(_ -> planned.describeJob())));
@@ -133,6 +134,22 @@ public final class JobUpdate {
   private String getRegionId(String name) {
     Deployment present = deployments.get(name);
     return present == null ? spec.createRegionId(name, job.getNextAttempt()) : present.job().id();
+  }
+
+  /** Omits a failing region, whose state may be that of earlier code. */
+  private CompletableFuture<?> compareKeys(RegionPlans previous, PlannedRegions planned) {
+    var comparisons = new ArrayList<CompletableFuture<?>>();
+    for (RegionSupervisor region : job.listRegions()) {
+      Deployment deployment = region.getRecord().deployment();
+      if (changesResults()
+          && !region.readHistory().isFailing()
+          && deployment.plan().equals(job.findStatePlan(region))
+          && previous.findPlan(region.getRole().name()) instanceof JobPlan previousPlan
+          && planned.findRegion(region.getRole().name()) instanceof RegionChange change) {
+        comparisons.add(planning.compareKeys(change, deployment.job(), previousPlan));
+      }
+    }
+    return CompletableFuture.allOf(comparisons.toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> warmUpWorkers(PlannedRegions planned) {

@@ -67,6 +67,11 @@ public sealed interface ControlMessage {
   /** Answered with a {@link PlanResponse}, whose {@code refusal} is the result. */
   record RefusalRequest(long requestId, JobSpec job, JobPlan plan) implements ControlMessage {}
 
+  /** Answered like a {@link RefusalRequest}. Needs format 5. */
+  record KeyComparisonRequest(
+      long requestId, JobSpec job, JobPlan plan, JobSpec previousJob, JobPlan previousPlan)
+      implements ControlMessage {}
+
   /** Answered with a {@link PlanResponse}. */
   record RestoreCheckRequest(long requestId, Deployment deployment) implements ControlMessage {}
 

@@ -35,6 +35,13 @@ public interface JobHost {
   CompletableFuture<String> findRefusal(JobSpec job, JobPlan plan);
 
   /**
+   * Returns why {@code job} must not continue the state of {@code previousJob}, whose key functions
+   * give records of its sources other keys, or "".
+   */
+  CompletableFuture<String> compareKeys(
+      JobSpec job, JobPlan plan, JobSpec previousJob, JobPlan previousPlan);
+
+  /**
    * Fails with a message for the user if a sink of {@code deployment}, which starts from a
    * savepoint, does not match its destination's progress. Changes no progress. The result is the
    * plan, in which a sink that is reset in a new destination has the partition count of that.

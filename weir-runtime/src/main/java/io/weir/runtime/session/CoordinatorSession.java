@@ -284,6 +284,7 @@ public final class CoordinatorSession implements CoordinatorClient, PeerListener
       case ControlMessage.PlanRequest _,
           ControlMessage.DescribeRequest _,
           ControlMessage.RefusalRequest _,
+          ControlMessage.KeyComparisonRequest _,
           ControlMessage.WarmUpRequest _,
           ControlMessage.RestoreCheckRequest _,
           ControlMessage.ConnectionCheckRequest _ ->

@@ -33,14 +33,14 @@ record PlanResponder(JobHost jobHost, Consumer<ControlMessage.PlanResponse> repl
                   .describePlan(job, plan)
                   .thenApply(described -> new PlannedJob(job.id(), described, List.of())));
       case ControlMessage.RefusalRequest(long requestId, JobSpec job, JobPlan plan) ->
-          sendResponse(
-              requestId,
-              jobHost
-                  .findRefusal(job, plan)
-                  .thenApply(
-                      refusal ->
-                          new ControlMessage.PlanResponse(
-                              requestId, new PlannedJob(job.id(), plan, List.of()), "", refusal)));
+          sendRefusal(requestId, job, plan, jobHost.findRefusal(job, plan));
+      case ControlMessage.KeyComparisonRequest request ->
+          sendRefusal(
+              request.requestId(),
+              request.job(),
+              request.plan(),
+              jobHost.compareKeys(
+                  request.job(), request.plan(), request.previousJob(), request.previousPlan()));
       case ControlMessage.WarmUpRequest(long requestId, Deployment deployment) ->
           sendPlan(
               requestId,
@@ -65,6 +65,15 @@ record PlanResponder(JobHost jobHost, Consumer<ControlMessage.PlanResponse> repl
                               job.id(), new JobPlan(List.of(), List.of(), 0), List.of())));
       default -> throw new IllegalArgumentException(message + " is no planning request");
     }
+  }
+
+  private void sendRefusal(
+      long requestId, JobSpec job, JobPlan plan, CompletableFuture<String> result) {
+    var planned = new PlannedJob(job.id(), plan, List.of());
+    sendResponse(
+        requestId,
+        result.thenApply(
+            refusal -> new ControlMessage.PlanResponse(requestId, planned, "", refusal)));
   }
 
   private void sendPlan(long requestId, CompletableFuture<PlannedJob> result) {

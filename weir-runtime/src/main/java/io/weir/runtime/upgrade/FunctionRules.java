@@ -6,6 +6,7 @@ import io.weir.protocol.job.OperatorDescription;
 import io.weir.protocol.job.Retention;
 import io.weir.protocol.update.UpdateCheck;
 import io.weir.protocol.update.UpdateRefusals;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Checks that operators keep the key functions and timer handlers of the state that they keep. */
@@ -29,25 +30,45 @@ public record FunctionRules(JobPlan previous, UpdateRefusals refusals) {
     }
   }
 
+  /**
+   * Returns true if the keyed input {@code inputName} of {@code vertex} keeps its state, and its
+   * previous key function can take its present records.
+   */
+  public boolean isComparableOnRecords(JobPlan.Vertex vertex, String inputName) {
+    List<String> values = Retention.findValues(vertex, Retention.KEY_FUNCTION_PREFIX + inputName);
+    return values != null
+        && listStoredFingerprints(vertex, inputName).stream()
+            .anyMatch(stored -> stored.acceptsRecordsOf(KeyFingerprint.parseValues(values)));
+  }
+
   private void checkKeyFunction(JobPlan.Vertex vertex, StateSchema entry) {
     String inputName = entry.name().substring(Retention.KEY_FUNCTION_PREFIX.length());
-    String id = inputName.substring(0, inputName.lastIndexOf('/'));
     KeyFingerprint current = KeyFingerprint.parseValues(entry.valueSchemas());
-    // The state of a temporal join can come from another vertex.
-    for (JobPlan.Vertex old : previous.vertices()) {
-      List<String> values = Retention.findValues(old, entry.name());
-      if (values == null || !keepsKeyedState(id, old, vertex)) {
-        continue;
-      }
-      KeyFingerprint stored = KeyFingerprint.parseValues(values);
+    for (KeyFingerprint stored : listStoredFingerprints(vertex, inputName)) {
       if (stored.contradicts(current)) {
         refusals.addFailure(
             UpdateCheck.CHANGED_KEY,
-            id,
+            getOperatorId(inputName),
             "the key function of %s gives a record another key than before, so a key would take over the state of another (it read the components %s, and now reads %s): keep that function, or start empty under a new id"
                 .formatted(inputName, stored.listReadPaths(), current.listReadPaths()));
       }
     }
+  }
+
+  /** The state of a temporal join can come from another vertex. */
+  private List<KeyFingerprint> listStoredFingerprints(JobPlan.Vertex vertex, String inputName) {
+    var fingerprints = new ArrayList<KeyFingerprint>();
+    for (JobPlan.Vertex old : previous.vertices()) {
+      List<String> values = Retention.findValues(old, Retention.KEY_FUNCTION_PREFIX + inputName);
+      if (values != null && keepsKeyedState(getOperatorId(inputName), old, vertex)) {
+        fingerprints.add(KeyFingerprint.parseValues(values));
+      }
+    }
+    return fingerprints;
+  }
+
+  private static String getOperatorId(String inputName) {
+    return inputName.substring(0, inputName.lastIndexOf('/'));
   }
 
   private boolean keepsKeyedState(String id, JobPlan.Vertex old, JobPlan.Vertex vertex) {

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param readLeaves those on which a key depends
  */
 public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<String> readLeaves) {
+  /** Calls the constructors of the job's types. */
+  @FunctionalInterface
+  public interface RecordFactory {
+    @Nullable Object createRecord() throws ReflectiveOperationException;
+  }
+
   /** Contradicts no other fingerprint. */
   private static final KeyFingerprint UNKNOWN = new KeyFingerprint(List.of(), List.of(), List.of());
 
@@ -81,32 +88,49 @@ public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<S
    * types have, so a function that reads another leaf contradicts nothing.
    */
   boolean contradicts(KeyFingerprint other) {
-    return other.leaves.containsAll(readLeaves)
-        && leaves.containsAll(other.readLeaves)
+    return readsCommonLeaves(other)
         && IntStream.range(0, Math.min(keyHashes.size(), other.keyHashes.size()))
             .filter(index -> !keyHashes.get(index).equals(NO_KEY))
             .filter(index -> !other.keyHashes.get(index).equals(NO_KEY))
             .anyMatch(index -> !keyHashes.get(index).equals(other.keyHashes.get(index)));
   }
 
+  /** Returns true if the records of {@code next} have all that this function can read. */
+  boolean acceptsRecordsOf(KeyFingerprint next) {
+    return !keyHashes.isEmpty()
+        && !next.keyHashes.isEmpty()
+        && next.leaves.containsAll(leaves)
+        && readsCommonLeaves(next);
+  }
+
+  private boolean readsCommonLeaves(KeyFingerprint other) {
+    return other.leaves.containsAll(readLeaves) && leaves.containsAll(other.readLeaves);
+  }
+
   List<String> listReadPaths() {
     return readLeaves.stream().map(SampleRecords::getPath).toList();
   }
 
-  @SuppressWarnings("unchecked")
   private static String hashKey(
       SampleRecords samples, Key<?, ?> key, int sampleIndex, @Nullable String changedLeaf) {
+    return Objects.requireNonNullElse(
+        hashKey(key, () -> samples.createSample(sampleIndex, changedLeaf)), NO_KEY);
+  }
+
+  /** Returns null if {@code recordFactory} or the function of {@code key} throws. */
+  @SuppressWarnings("unchecked")
+  public static @Nullable String hashKey(Key<?, ?> key, RecordFactory recordFactory) {
     var function = (Function<Object, Object>) key.function();
     var codec = Codecs.forType((Class<Object>) key.type());
     try {
-      byte[] bytes = codec.toBytes(function.apply(samples.createSample(sampleIndex, changedLeaf)));
+      byte[] bytes = codec.toBytes(function.apply(recordFactory.createRecord()));
       return Integer.toHexString((int) KeyHash.computeHash(bytes, 0, bytes.length));
     } catch (ReflectiveOperationException
         | RuntimeException
         | AssertionError
         | StackOverflowError _) {
       // The job's code may refuse values that its real input never has.
-      return NO_KEY;
+      return null;
     }
   }
 

@@ -26,6 +26,7 @@ import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.plan.ConnectionCheck;
 import io.weir.runtime.plan.GraphChecks;
+import io.weir.runtime.plan.KeyComparison;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.Planner;
 import io.weir.runtime.plan.StoredPlans;
@@ -195,6 +196,20 @@ public final class WorkerRuntime implements JobHost {
             throw new UncheckedIOException(exception.getMessage(), exception);
           }
         });
+  }
+
+  @Override
+  public CompletableFuture<String> compareKeys(
+      JobSpec job, JobPlan plan, JobSpec previousJob, JobPlan previousPlan) {
+    return submitBlockingCall(
+            job, scoped -> new KeyComparison(scoped.buildGraph(job), job, plan, previousPlan))
+        .thenCompose(
+            comparison ->
+                comparison.hasSamples()
+                    ? submitBlockingCall(
+                        previousJob,
+                        scoped -> comparison.findRefusal(scoped.buildGraph(previousJob)))
+                    : CompletableFuture.completedFuture(""));
   }
 
   @Override

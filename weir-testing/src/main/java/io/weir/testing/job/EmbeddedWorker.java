@@ -64,8 +64,8 @@ final class EmbeddedWorker implements CoordinatorClient {
   private @Nullable JobError error;
 
   /**
-   * {@code previousJob} wrote the savepoint in {@code store}, and {@code lastAttempt} is that of
-   * this driver's former worker, or 0.
+   * {@code previousJob} wrote the state that this worker continues, and {@code lastAttempt} is that
+   * of this driver's former worker, or 0.
    */
   EmbeddedWorker(
       Job job,
@@ -143,10 +143,18 @@ final class EmbeddedWorker implements CoordinatorClient {
     JobPlan plan = planJob(previousPlan);
     UpdateCheck.checkOverrides(
         spec.parameters(), previous.spec.parameters(), List.of(previousPlan, plan));
+    boolean sameCode = sameJob && spec.matchesCodeDigest(previous.spec.computeCodeDigest());
+    if (!sameCode) {
+      JobSpec writer = new PreviousCode(PREVIOUS_JAR, Map.of()).applyTo(previous.spec);
+      String refusal =
+          waitForResult(
+              runtime.compareKeys(spec, plan, writer, previousPlan).exceptionally(_ -> ""));
+      if (!refusal.isEmpty()) {
+        throw new IllegalArgumentException(refusal);
+      }
+    }
     Deployment.Base base = previous.alignCheckpoint();
-    previous.stopUnlessRefused(
-        checkWaitingRecords(
-            base, plan, sameJob && spec.matchesCodeDigest(previous.spec.computeCodeDigest())));
+    previous.stopUnlessRefused(checkWaitingRecords(base, plan, sameCode));
     deployPlan(plan, base, previous.getAttempt() + 1);
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -156,6 +157,20 @@ final class InputLog {
           Duration timeout,
           LongConsumer timeConsumer) {
         listSkippedTimes(startOffsets, timeFunction).forEach(timeConsumer);
+      }
+
+      @Override
+      public void scanFirstRecords(List<Long> startOffsets, Predicate<? super T> visitor) {
+        for (int partition = 0; partition < partitionCount; partition++) {
+          List<Entry> entries = getEntries(partition);
+          long offset = partition < startOffsets.size() ? startOffsets.get(partition) : 0;
+          for (; offset < entries.size(); offset++) {
+            Object value = entries.get((int) offset).value();
+            if (type.isInstance(value) && !visitor.test(type.cast(value))) {
+              return;
+            }
+          }
+        }
       }
 
       private LongStream listSkippedTimes(

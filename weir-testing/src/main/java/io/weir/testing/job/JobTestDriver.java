@@ -191,7 +191,13 @@ public final class JobTestDriver implements AutoCloseable {
     try {
       var successor =
           new EmbeddedWorker(
-              isolateJob(job), parameters, null, scheduler, store, directory, worker.getAttempt());
+              isolateJob(job),
+              parameters,
+              isolateJob(currentJob),
+              scheduler,
+              store,
+              directory,
+              worker.getAttempt());
       successor.replaceWorker(worker, job.equals(currentJob));
       worker = successor;
       currentJob = job;

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -243,14 +244,81 @@ final class FunctionUpdateTest {
     }
   }
 
+  /** The generated strings have only digits, so these functions throw or agree for all of them. */
+  @ParameterizedTest
+  @EnumSource
+  void refusesExactlyTheKeyFunctionsThatDifferOnRealRecords(Operator operator) {
+    List<Function<String, String>> functions =
+        List.of(
+            city -> city,
+            city -> city.split("-", -1)[0],
+            city -> city.split("-", -1)[1],
+            city -> city.toLowerCase(Locale.ROOT),
+            city -> city.replace("-", ""),
+            String::strip);
+    List<String> cities = List.of("a-a", "a-b", "B-b", "a-a ", "-");
+    var random = new Random(operator.ordinal());
+    for (int round = 0; round < 30; round++) {
+      Function<String, String> stored = functions.get(random.nextInt(functions.size()));
+      Function<String, String> other = functions.get(random.nextInt(functions.size()));
+      Job storedJob = createJob(operator, order -> stored.apply(order.address().city()));
+      Job job = createJob(operator, order -> other.apply(order.address().city()));
+      try (var driver = new JobTestDriver(storedJob, Map.of())) {
+        boolean differs = false;
+        for (int count = random.nextInt(3); count > 0; count--) {
+          String city = cities.get(random.nextInt(cities.size()));
+          driver.pipeInput("orders", createOrder(city));
+          differs |= !stored.apply(city).equals(other.apply(city));
+        }
+        if (differs) {
+          assertThatIllegalArgumentException()
+              .isThrownBy(() -> driver.updateJob(job, Map.of()))
+              .withMessageContainingAll("key function", "--allow-partial-results=keyed:key");
+        }
+        driver.updateJob(
+            job, differs ? Map.of("weir.allow-partial-results", "keyed:key") : Map.of());
+      }
+    }
+  }
+
+  @Test
+  void comparesTheRecordsThatPassTheMapsAndFiltersOfTheUpdate() {
+    Function<String, String> normalize = city -> city.toLowerCase(Locale.ROOT);
+    Job stored =
+        createCityCount(city -> city, city -> city.equals("All") ? "" : normalize.apply(city));
+    try (var driver = new JobTestDriver(stored, Map.of())) {
+      driver.pipeInput("orders", createOrder("All"));
+      driver.pipeInput("orders", createOrder("Turku"));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(createCityCount(city -> city, city -> city), Map.of()))
+          .withMessageContaining("first records of its input");
+
+      driver.updateJob(createCityCount(normalize, city -> city), Map.of());
+      driver.pipeInput("orders", createOrder("TURKU"));
+      assertThat(driver.readOutput("output", String.class)).containsExactly("turku 1", "turku 2");
+    }
+  }
+
+  @Test
+  void refusesAKeyFunctionThatDiffersOnlyForRealRecords() {
+    assertRefusesAnotherKeyAfter(0);
+  }
+
   @Test
   @ExpectedFailure(value = "key-samples-miss-or-harm", message = "the update to another key")
-  void refusesAKeyFunctionThatDiffersOnlyForRealRecords() {
+  void refusesAKeyFunctionThatDiffersOnlyForLaterRecords() {
+    assertRefusesAnotherKeyAfter(1_000);
+  }
+
+  private static void assertRefusesAnotherKeyAfter(int equalRecordCount) {
     Job changed =
         createCount(
             "count",
             order -> order.address().country().equals("fi") ? order.shop() : order.customer());
     try (var driver = new JobTestDriver(createCount("count", Order::customer), Map.of())) {
+      for (int index = 0; index < equalRecordCount; index++) {
+        driver.pipeInput("orders", new Order(1, 1, ORDER.address(), Channel.WEB, List.of()));
+      }
       driver.pipeInput("orders", ORDER);
       assertThat(catchThrowable(() -> driver.updateJob(changed, Map.of())))
           .as("the update to another key")
@@ -293,6 +361,24 @@ final class FunctionUpdateTest {
       driver.finishInput();
       assertThat(driver.readOutput("output", String.class)).isEmpty();
     }
+  }
+
+  private static Order createOrder(String city) {
+    return new Order(1, 2, new Address(city, "fi"), Channel.WEB, List.of());
+  }
+
+  /** Counts the cities except "All". */
+  private static Job createCityCount(
+      Function<String, String> mapper, Function<String, String> keyFunction) {
+    return createJob(
+        orders ->
+            countRecords(
+                "count",
+                orders
+                    .map(String.class, order -> order.address().city())
+                    .filter(city -> !city.equals("All"))
+                    .map(String.class, mapper)
+                    .keyBy(String.class, keyFunction)));
   }
 
   private static long computeSum(long limit) {

@@ -45,6 +45,9 @@ public final class StartResolver {
   /** The same for a scan that needs only the headers of the batches. */
   private static final long MAX_SCANNED_BATCH_BYTES = 1L << 30;
 
+  /** Ends a scan of the first records if too few of them are valid. */
+  private static final long MAX_SAMPLED_BYTES = 2L << 20;
+
   private static final long FIRST_RANGE_OFFSET_COUNT = 64;
 
   /** A skipped record this far ahead of the clock would withhold every window until its time. */
@@ -172,6 +175,37 @@ public final class StartResolver {
       endOffsets.putAll(startOffsets);
       endOffsets.entrySet().removeAll(logStartOffsets.entrySet());
     }
+  }
+
+  /**
+   * Implements {@link io.weir.api.connector.Source#scanFirstRecords}. The {@code visitor} takes a
+   * partition and a record.
+   */
+  public void scanFirstRecords(List<Long> offsets, BiPredicate<Integer, Record> visitor)
+      throws IOException {
+    var startOffsets = new HashMap<>(logStartOffsets);
+    for (int partition = 0; partition < offsets.size(); partition++) {
+      startOffsets.merge(partition, offsets.get(partition), Math::max);
+    }
+    var remainingBytes = new AtomicLong(MAX_SAMPLED_BYTES);
+    scanner.scanBatches(
+        startOffsets,
+        stableOffsets,
+        () -> remainingBytes.get() > 0,
+        (partition, batch) -> {
+          if (remainingBytes.getAndAdd(-batch.sizeInBytes()) <= 0) {
+            return false;
+          }
+          for (Record record : batch) {
+            if (!batch.isControlBatch()
+                && record.offset() >= getOffset(startOffsets, partition)
+                && !visitor.test(partition, record)) {
+              remainingBytes.set(0);
+              return false;
+            }
+          }
+          return true;
+        });
   }
 
   /**

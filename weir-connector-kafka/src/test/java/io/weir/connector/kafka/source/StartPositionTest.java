@@ -249,6 +249,19 @@ final class StartPositionTest {
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 
+  @Test
+  void scansTheFirstRetainedRecordsFromTheStart() throws IOException {
+    kafka.deleteRecords(topic, 0, 2);
+    var times = new ArrayList<Long>();
+
+    source.scanFirstRecords(List.of(1L, 1L), times::add);
+    assertThat(times).containsExactlyInAnyOrder(2000L, 6000L, 2500L);
+
+    times.clear();
+    source.scanFirstRecords(List.of(), time -> times.add(time) && times.size() < 3);
+    assertThat(times).hasSize(3);
+  }
+
   /** Decoding all 2,000 records would take 20 s. */
   @Test
   void endsTheScanOfALongLogAtItsTimeout() {

@@ -41,6 +41,9 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
   /** True if a second read confirms all records, as in a first load of an unchanging log. */
   boolean confirmsRecords;
 
+  /** Stands for the size limit of the {@link RetainedOffsets}. */
+  int maxComparedOffsetCount = Integer.MAX_VALUE;
+
   /** The most records of one fetch. */
   int fetchSize = Integer.MAX_VALUE;
 
@@ -244,16 +247,21 @@ final class CompactedLog implements Source<CompactedLog.Entry> {
     }
 
     private void reportRetainedOffsets(int partition, long endOffset, SourceOutput<Entry> output) {
-      var boundaries = new ArrayList<Long>();
-      for (long offset = startOffsets[partition]; offset <= endOffset; offset++) {
-        boolean retained = offset == endOffset || partitions.get(partition).containsKey(offset);
-        if (retained == (boundaries.size() % 2 == 0)) {
-          boundaries.add(offset);
-        }
-      }
-      if (endOffset > startOffsets[partition]) {
+      long startOffset = Math.max(startOffsets[partition], endOffset - maxComparedOffsetCount);
+      if (endOffset > startOffset) {
+        var builder = new RetainedOffsets.Builder(startOffset, RetainedOffsets.MAX_BYTES);
+        partitions
+            .get(partition)
+            .subMap(startOffset, endOffset)
+            .keySet()
+            .forEach(builder::addOffset);
         output.reportRetainedOffsets(
-            partition, new RetainedOffsets(startOffsets[partition], boundaries));
+            partition,
+            new RetainedOffsets(
+                startOffset,
+                endOffset,
+                startOffset > startOffsets[partition],
+                builder.buildOffsets(endOffset).blocks()));
       }
     }
 

@@ -356,6 +356,57 @@ final class MissingVersionsTest {
     assertNoWrongRow();
   }
 
+  /** The version's tombstone expires unread, or a filtered record replaces an unread version. */
+  @SeededTest(seedCount = 6)
+  void publishesNoRowWithALostVersionOfATableThatIsTooLargeToCompare(long seed) {
+    createScenario(seed);
+    parameters.put("filter", "true");
+    versions.maxComparedOffsetCount = random.nextInt(1, 3);
+    stopAfterAllKeys();
+    int key = random.nextInt(4);
+    if (seed % 2 == 0) {
+      versions.appendEntry(CompactedLog.TOMBSTONE, key);
+    } else {
+      versions.appendEntry(versions.history.size(), key);
+      versions.appendEntry(FILTERED_ID, key);
+    }
+    for (int count = 0; count < 5; count++) {
+      appendHeartbeat();
+    }
+    versions.compactLog(true);
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    appendHeartbeats();
+    scenario.advanceClock(10_000);
+    assertThat(scenario.callLeader(leader -> leader.stopJob("job"))).isCompleted();
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    readings.appendEntry(0, key);
+
+    assertNoWrongRow();
+
+    parameters.put("weir.allow-partial-results", "join:versions");
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    scenario.waitUntil(this::hasAllRows);
+  }
+
+  @Test
+  @ExpectedFailure(value = "large-table-stops-after-gap", message = "the published rows")
+  void joinsAnUnchangedKeyOfATableThatIsTooLargeToCompare() {
+    createScenario(1);
+    versions.maxComparedOffsetCount = 1;
+    stopAfterAllKeys();
+    versions.appendEntry(versions.history.size(), 5);
+    versions.appendEntry(versions.history.size(), 5);
+    compactVersions();
+    assertThat(scenario.updateJob(parameters)).isCompleted();
+    scenario.advanceClock(10);
+    readings.appendEntry(0, 3);
+    appendHeartbeats();
+
+    scenario.waitUntil(() -> hasAllRows() || hasFailed());
+
+    assertThat(readRows()).as("the published rows").isEqualTo(computeRows());
+  }
+
   @SeededTest(seedCount = 4)
   void publishesNoRowWithALostVersionAfterARestartBeforeTheEndOfItsGap(long seed) {
     createScenario(seed);

@@ -9,7 +9,7 @@ import io.weir.api.connector.RetainedOffsets;
  * @param firstTime no missing record has an earlier log time
  * @param lastTime no missing record has a later log time
  * @param endTime no record that has replaced a missing one has a later log time
- * @param retained without boundaries once a join has compared its versions with them
+ * @param retained empty once a join has compared its versions with them
  */
 public record VersionGap(
     int origin,

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * gaps. Those of earlier responses have only if a second read still finds them.
  */
 final class GapDetector {
-  /** The heap of one element of {@link RetainedOffsets#boundaries}. */
-  private static final int BOUNDARY_BYTES = 32;
-
   private final Queue<Consumer<SourceOutput<?>>> reports = new ConcurrentLinkedQueue<>();
 
   /** The responses since the reader was last at the end of the log. */
@@ -106,13 +103,10 @@ final class GapDetector {
                 startOffset,
                 comparesOffsets ? confirmed.intactOffset() : startOffset,
                 comparesKeys ? confirmed.endOffset() : startOffset,
-                Math.min(
-                    RetainedOffsets.MAX_BOUNDARY_COUNT / layout.leaders().size(),
-                    memoryBytes / BOUNDARY_BYTES),
+                Math.min(RetainedOffsets.MAX_BYTES / layout.leaders().size(), memoryBytes),
                 memoryBytes);
-        if (scan.readRecords(client, broker, partition)) {
-          addScanReports(cursor.partition, confirmed, scan, comparesOffsets);
-        }
+        scan.readRecords(client, broker, partition);
+        addScanReports(cursor.partition, confirmed, scan, comparesOffsets);
       }
       openGaps = null;
     }

@@ -5,9 +5,6 @@ import io.weir.api.connector.RetainedOffsets;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.LogRequests;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -22,42 +19,40 @@ import org.apache.kafka.common.utils.Utils;
  * the fetches of the thread.
  */
 final class OffsetScan {
-  private final Deque<Long> boundaries = new ArrayDeque<>();
+  private final RetainedOffsets.Builder retained;
   private final long retainedEndOffset;
-  private final long maxBoundaryCount;
   private final KeyHashSet keys;
-  private long startOffset;
+  private final long startOffset;
   private long uniqueEndOffset;
   private long stableOffset;
 
   /**
    * @param retainedEndOffset the offsets from it on count as retained
    * @param keyEndOffset no key is compared from this offset on
-   * @param maxBoundaryCount beyond it, the scan forgets the earliest offsets
+   * @param maxOffsetBytes beyond it, the scan forgets the earliest offsets
    * @param keyMemoryBytes beyond it, the unique keys end
    */
   OffsetScan(
       long startOffset,
       long retainedEndOffset,
       long keyEndOffset,
-      long maxBoundaryCount,
+      long maxOffsetBytes,
       long keyMemoryBytes) {
     this.startOffset = startOffset;
     this.retainedEndOffset = retainedEndOffset;
     this.uniqueEndOffset = keyEndOffset;
-    this.maxBoundaryCount = maxBoundaryCount;
+    this.retained = new RetainedOffsets.Builder(startOffset, maxOffsetBytes);
     this.keys = new KeyHashSet(keyMemoryBytes);
   }
 
-  /** Returns false if the log no longer has the start offset. */
-  boolean readRecords(BrokerClient client, Node broker, TopicPartition partition)
-      throws IOException {
+  /** Fails if retention passes the scan, so that the fetch is repeated with the new log start. */
+  void readRecords(BrokerClient client, Node broker, TopicPartition partition) throws IOException {
     long offset = startOffset;
     while (offset < Math.max(retainedEndOffset, uniqueEndOffset)) {
       FetchResponseData.PartitionData data =
           LogRequests.fetchFromReplica(client, broker, partition, offset, FetchedRange.FETCH_BYTES);
       if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
-        return false;
+        throw new IOException("retention has passed offset=" + offset + " of " + partition);
       }
       BrokerClient.checkError(data.errorCode(), "read " + partition);
       stableOffset = data.lastStableOffset();
@@ -79,12 +74,10 @@ final class OffsetScan {
             "the fetch of " + partition + " at offset=" + offset + " has no batch");
       }
     }
-    startRange(retainedEndOffset);
-    return true;
   }
 
   RetainedOffsets getRetainedOffsets() {
-    return new RetainedOffsets(startOffset, List.copyOf(boundaries));
+    return retained.buildOffsets(retainedEndOffset);
   }
 
   long getUniqueEndOffset() {
@@ -101,27 +94,13 @@ final class OffsetScan {
 
   private void addRecord(Record record, boolean isControlRecord) {
     if (record.offset() < retainedEndOffset) {
-      startRange(record.offset());
-      boundaries.add(record.offset() + 1);
-      if (boundaries.size() > Math.max(2, maxBoundaryCount)) {
-        boundaries.removeFirst();
-        startOffset = boundaries.removeFirst();
-      }
+      retained.addOffset(record.offset());
     }
     if (record.offset() < uniqueEndOffset
         && !isControlRecord
         && record.hasKey()
         && !keys.addKey(Utils.toArray(record.key()))) {
       uniqueEndOffset = record.offset();
-    }
-  }
-
-  /** Continues the last range instead if it ends at {@code offset}. */
-  private void startRange(long offset) {
-    if (!boundaries.isEmpty() && boundaries.getLast() == offset) {
-      boundaries.removeLast();
-    } else {
-      boundaries.add(offset);
     }
   }
 }

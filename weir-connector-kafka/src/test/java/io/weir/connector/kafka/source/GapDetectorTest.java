@@ -4,17 +4,18 @@ import static io.weir.connector.kafka.FakeBroker.createBatch;
 import static io.weir.connector.kafka.TestSettings.unwrapSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.weir.api.connector.LogGaps;
 import io.weir.api.connector.RetainedOffsets;
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
 import io.weir.connector.kafka.client.BrokerClient;
-import io.weir.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -38,9 +39,6 @@ final class GapDetectorTest {
 
   /** Seven such records exceed {@link FetchedRange#MAX_SCAN_BYTES}. */
   private static final int LARGE_VALUE_BYTES = 10 << 20;
-
-  private static final RetainedOffsets RETAINED_OFFSETS =
-      new RetainedOffsets(0, List.of(0L, 1L, 2L));
 
   @AutoClose private final FakeBroker broker = new FakeBroker(1);
 
@@ -114,12 +112,12 @@ final class GapDetectorTest {
 
   @Test
   void reportsTheRetainedOffsetsAfterAGapThatFollowsARestore() throws Exception {
-    assertThat(readOffsetsAfterCompaction(1)).isEqualTo(RETAINED_OFFSETS);
+    assertThat(listLostOffsets(readOffsetsAfterCompaction(1))).containsExactly(1L);
   }
 
   @Test
   void reportsTheRetainedOffsetsOfALargeTable() throws Exception {
-    assertThat(readOffsetsAfterCompaction(LARGE_VALUE_BYTES)).isEqualTo(RETAINED_OFFSETS);
+    assertThat(listLostOffsets(readOffsetsAfterCompaction(LARGE_VALUE_BYTES))).containsExactly(1L);
   }
 
   @Test
@@ -139,7 +137,7 @@ final class GapDetectorTest {
       reader.restorePartition(END_OFFSET, identity);
 
       assertThat(reader.readValues(2)).hasSize(2);
-      assertThat(reader.retainedOffsets).isEqualTo(RETAINED_OFFSETS);
+      assertThat(listLostOffsets(reader.retainedOffsets)).containsExactly(1L);
     }
   }
 
@@ -159,18 +157,33 @@ final class GapDetectorTest {
   }
 
   @Test
-  void reportsTheLatestRetainedOffsetsOfAFragmentedTable() throws Exception {
-    RetainedOffsets offsets = scanEvenOffsets(4).getRetainedOffsets();
+  void reportsTheLatestRetainedOffsetsOfATableBeyondTheLimit() throws Exception {
+    RetainedOffsets offsets = scanEvenOffsets(1);
 
-    assertThat(offsets).isEqualTo(new RetainedOffsets(3, List.of(4L, 5L, 6L, 7L, 8L)));
+    assertThat(offsets.truncated()).isTrue();
+    assertThat(offsets.startOffset()).isBetween(1L, 598L);
+    assertThat(listLostOffsets(offsets))
+        .isEqualTo(
+            LongStream.range(offsets.startOffset(), 600)
+                .filter(offset -> offset % 2 == 1)
+                .boxed()
+                .toList());
   }
 
   @Test
-  @ExpectedFailure(value = "tombstone-check-bypassed", message = "the absence of offset=1")
   void reportsAllRetainedOffsetsOfAFragmentedTable() throws Exception {
-    RetainedOffsets offsets = scanEvenOffsets(4).getRetainedOffsets();
+    RetainedOffsets offsets = scanEvenOffsets(1_000);
 
-    assertThat(offsets.lacksOffset(1)).as("the absence of offset=1").isTrue();
+    assertThat(offsets.truncated()).isFalse();
+    assertThat(listLostOffsets(offsets)).hasSize(300).allMatch(offset -> offset % 2 == 1);
+  }
+
+  /** Ending the scan instead would leave the job's versions without a comparison. */
+  @Test
+  void failsAScanWhoseOffsetHasLeftTheLog() throws Exception {
+    var scan = new OffsetScan(END_OFFSET + 1, END_OFFSET + 2, 0, 1_000, 0);
+
+    assertThatIOException().isThrownBy(() -> readRecords(scan)).withMessageContaining("retention");
   }
 
   @Test
@@ -185,17 +198,25 @@ final class GapDetectorTest {
     assertThat(keyCount).isEqualTo(49_152);
   }
 
-  private OffsetScan scanEvenOffsets(int maxBoundaryCount) throws Exception {
+  private static List<Long> listLostOffsets(RetainedOffsets offsets) {
+    assertThat(offsets).isNotEqualTo(RetainedOffsets.UNKNOWN);
+    return LongStream.range(0, 1_000).filter(offsets::lacksOffset).boxed().toList();
+  }
+
+  private RetainedOffsets scanEvenOffsets(int maxBytes) throws Exception {
     broker.batches = offset -> offset % 2 == 0 ? createKeyedBatch(offset, 1) : null;
-    broker.setRecordCount(END_OFFSET + 1);
-    var scan = new OffsetScan(0, END_OFFSET, 0, maxBoundaryCount, 0);
+    broker.setRecordCount(601);
+    var scan = new OffsetScan(0, 600, 0, maxBytes, 0);
+    readRecords(scan);
+    return scan.getRetainedOffsets();
+  }
+
+  private void readRecords(OffsetScan scan) throws Exception {
     try (var client =
         new BrokerClient(unwrapSettings(FakeBroker.createSettings(Map.of(), broker)))) {
       Node leader = client.fetchLayout(FakeBroker.TOPIC).leaders().getFirst();
-      assertThat(scan.readRecords(client, leader, new TopicPartition(FakeBroker.TOPIC, 0)))
-          .isTrue();
+      scan.readRecords(client, leader, new TopicPartition(FakeBroker.TOPIC, 0));
     }
-    return scan;
   }
 
   private RetainedOffsets readOffsetsAfterCompaction(int valueBytes) throws Exception {

@@ -36,7 +36,23 @@ final class MissingVersions {
   private static final String SECTION = "missing-versions";
 
   /** The stored form. */
-  record State(List<VersionGap> gaps, List<LostVersions.Entry> lostVersions) {}
+  record State(
+      List<VersionGap> gaps,
+      List<LostVersions.Entry> lostVersions,
+      List<UncomparedRange> uncomparedRanges) {}
+
+  /**
+   * The versions before {@code endOffset} were too many to compare with the log after a gap, so any
+   * of them may be lost for the lookups from {@code firstTime} on.
+   */
+  record UncomparedRange(int origin, long endOffset, long firstTime) {
+    boolean containsVersion(Version version, long time) {
+      return version.origin == origin
+          && version.offset < endOffset
+          && !version.isDeletion()
+          && time >= firstTime;
+    }
+  }
 
   private final String joinId;
   private final String jobName;
@@ -54,6 +70,7 @@ final class MissingVersions {
 
   private final Set<VersionGap> gaps = new LinkedHashSet<>();
   private final LostVersions lostVersions = new LostVersions();
+  private final Set<UncomparedRange> uncomparedRanges = new LinkedHashSet<>();
 
   /** No gap affects a lookup from this time on. */
   private long endTime = Times.UNKNOWN;
@@ -95,6 +112,9 @@ final class MissingVersions {
     restored.lostVersions().stream()
         .filter(entry -> sourceIds.containsKey(Origins.getSourceCode(entry.origin())))
         .forEach(lostVersions::addEntry);
+    restored.uncomparedRanges().stream()
+        .filter(range -> sourceIds.containsKey(Origins.getSourceCode(range.origin())))
+        .forEach(uncomparedRanges::add);
   }
 
   static void copySection(RestoredState restored, SnapshotWriter snapshot) {
@@ -105,6 +125,10 @@ final class MissingVersions {
   void addGaps(List<VersionGap> announced) {
     for (VersionGap gap : announced) {
       if (sourceIds.get(Origins.getSourceCode(gap.origin())) instanceof String sourceId) {
+        if (gap.retained().truncated() && !indirectSourceIds.contains(sourceId)) {
+          uncomparedRanges.add(
+              new UncomparedRange(gap.origin(), gap.retained().startOffset(), gap.firstTime()));
+        }
         gaps.add(
             indirectSourceIds.contains(sourceId) ? gap.withRetained(RetainedOffsets.UNKNOWN) : gap);
       }
@@ -114,7 +138,7 @@ final class MissingVersions {
 
   /** Returns false if {@link #checkLookup} accepts a lookup at {@code time} with that result. */
   boolean needsCheck(long time, @Nullable Object value) {
-    return !lostVersions.isEmpty() || isBeforeEndTime(time, value);
+    return !lostVersions.isEmpty() || !uncomparedRanges.isEmpty() || isBeforeEndTime(time, value);
   }
 
   private boolean isBeforeEndTime(long time, @Nullable Object value) {
@@ -123,7 +147,7 @@ final class MissingVersions {
 
   /** Throws an IllegalStateException if a missing record can be the version of {@code key}. */
   void checkLookup(StateKey key, long time, @Nullable Object value) {
-    if (!isBeforeEndTime(time, value) && !lostVersions.hasKey(key)) {
+    if (!isBeforeEndTime(time, value) && !lostVersions.hasKey(key) && uncomparedRanges.isEmpty()) {
       return;
     }
     VersionHistory.Neighbors neighbors = versions.findNeighbors(key, time);
@@ -137,6 +161,19 @@ final class MissingVersions {
                           Arrays.copyOfRange(key.array, key.offset, key.offset + key.length)),
                   jobName,
                   UpdateCheck.MISSING_VERSIONS.formatOption(joinId)));
+    }
+    for (UncomparedRange range : uncomparedRanges) {
+      if (neighbors.current() instanceof Version current && range.containsVersion(current, time)) {
+        throw new IllegalStateException(
+            "the record's version at time=%s is unknown: compaction has removed unread records of source=%s partition=%d, and its versions before offset=%d are too many to check that none of those records has replaced or deleted them. To join with the versions that the join has, run `weir job update %s %s`. To prevent this, keep the versions for longer than the job stops or lags: in a compacted Kafka topic, with min.compaction.lag.ms"
+                .formatted(
+                    Instant.ofEpochMilli(time),
+                    sourceIds.get(Origins.getSourceCode(range.origin())),
+                    Origins.getPartition(range.origin()),
+                    OrderedOffsets.getLogOffset(range.endOffset()),
+                    jobName,
+                    UpdateCheck.MISSING_VERSIONS.formatOption(joinId)));
+      }
     }
     for (VersionGap gap : gaps) {
       if (mayHideVersion(gap, key, time, neighbors.current())) {
@@ -171,8 +208,11 @@ final class MissingVersions {
     addGaps(
         dueGaps.stream()
             .map(
-                gap ->
-                    gap.withRetained(new RetainedOffsets(gap.retained().startOffset(), List.of())))
+                gap -> {
+                  long startOffset = gap.retained().startOffset();
+                  return gap.withRetained(
+                      new RetainedOffsets(startOffset, startOffset, false, List.of()));
+                })
             .toList());
   }
 
@@ -182,9 +222,11 @@ final class MissingVersions {
       updateEndTimes();
     }
     lostVersions.pruneEntries(minLookupTime);
-    if (!gaps.isEmpty() || !lostVersions.isEmpty()) {
+    if (!gaps.isEmpty() || !lostVersions.isEmpty() || !uncomparedRanges.isEmpty()) {
       snapshot.putSection(
-          SECTION, State.class, new State(List.copyOf(gaps), lostVersions.listEntries()));
+          SECTION,
+          State.class,
+          new State(List.copyOf(gaps), lostVersions.listEntries(), List.copyOf(uncomparedRanges)));
     }
   }
 
@@ -227,7 +269,7 @@ final class MissingVersions {
   }
 
   private static boolean awaitsComparison(VersionGap gap) {
-    return !gap.retained().boundaries().isEmpty();
+    return gap.retained().startOffset() < gap.retained().endOffset();
   }
 
   /** The job may have had a version of any key that the log has lost at {@code startOffsets}. */
@@ -277,6 +319,7 @@ final class MissingVersions {
             .toList();
     return new State(
         states.stream().flatMap(state -> state.gaps().stream()).toList(),
-        states.stream().flatMap(state -> state.lostVersions().stream()).toList());
+        states.stream().flatMap(state -> state.lostVersions().stream()).toList(),
+        states.stream().flatMap(state -> state.uncomparedRanges().stream()).toList());
   }
 }

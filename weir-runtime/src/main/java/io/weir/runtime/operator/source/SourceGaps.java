@@ -103,10 +103,7 @@ final class SourceGaps {
   /** Implements {@link io.weir.api.connector.SourceOutput#reportRetainedOffsets}. */
   void addRetainedOffsets(SourcePartition partition, RetainedOffsets offsets) {
     if (openGaps.get(partition.index) instanceof OpenGap gap) {
-      gap.retained =
-          new RetainedOffsets(
-              partition.offsetBase + offsets.startOffset(),
-              offsets.boundaries().stream().map(offset -> partition.offsetBase + offset).toList());
+      gap.retained = offsets.shiftOffsets(partition.offsetBase);
     }
   }
 

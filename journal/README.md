@@ -30,6 +30,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [A record is processed at its own time, or is a reject](own-time-or-reject.md)
 - [One threshold confirms every jump](one-jump-threshold.md)
+- [The sparse logs that release 0.4.0 got right](ambiguous-sparse-logs.md)
 - [No vote between stopped and fast clocks](stopped-or-fast-clock.md)
 - [Records that are dated far ahead](time-jumps.md)
 - [Trusting a source's position and time](source-positions.md)

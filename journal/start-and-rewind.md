@@ -28,7 +28,7 @@ Replaying them whole would need two positions in one source, since the other con
 | the last 1,000 offsets, decoded, plus the lateness | Built first for times in the values, which no index has. It is a sample: one record ahead of 1,000 late ones gave a partial window without an error. |
 | **all skipped values up to 128 MiB, or a declared skew** | The scan is exact, and the limit keeps it within the timeout of planning. Beyond it, the user declares the skew against the log's timestamps, and the search applies. |
 
-A declared skew that was too small gave partial windows. Within the limit, the scan now runs in spite of the declaration, and the later bound applies. Beyond it, only the declaration is known; [a scan of the newest records](bugs/declared-skew-cuts-window.md) was undone.
+A declared skew that was too small gave partial windows. So [the newest records are read](bugs/declared-skew-cuts-window.md) in spite of the declaration. Their times beyond it are [ranges of their own](bugs/misdated-skipped-record-withholds-windows.md), since one later bound withheld complete windows.
 A start before a stateful function is not refused: its output equals that of a run over the declared input, and a refusal would stop every such job that starts at `latest`.
 
 A worker's warm-up plans the job too. It resolves no start, or each worker would repeat the scan.

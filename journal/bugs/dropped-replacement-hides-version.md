@@ -13,4 +13,4 @@
 **Cost.** A source without a key decoder also reads a partition again at a gap after a restart. The log does not say which record has replaced a version,
 so a lookup [also stops](filtered-version-stops-resumption.md) if the job had filtered or rejected the replacement before that gap.
 
-**Open.** The comparison has [limits](../../docs/internals/kafka.md#gaps), beyond which the result is still wrong. `GapDetectorTest` shows that of the size as an expected failure.
+**Limits.** Beyond the size of the comparison, [the lookups fail](large-table-stops-after-gap.md). It is [omitted](../../docs/internals/kafka.md#gaps) for versions that pass a keyed operator, where the result can still be wrong.

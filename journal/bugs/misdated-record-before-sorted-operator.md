@@ -15,3 +15,5 @@
 A record that is misdated to the time of a later report equals that report's first record. With `ofLogTime()`, one that is at most 5 minutes ahead equals [a producer with another clock](unequal-producer-clocks-reject-versions.md). Release 0.4.0 rejected a single one of either kind.
 Rejecting the jump [loses the first record after a pause](delayed-record-rejects-predecessor.md). Failing the job would stop it for one delayed meter. The jump is accepted only if fewer than four records have interrupted its run, which bounds the loss.
 `ignoresAMisdatedRecordAtTheNextReportBeforeASortedFunction` is an expected failure.
+
+[A comparison of six other rules](../ambiguous-sparse-logs.md) has the logs that look alike.

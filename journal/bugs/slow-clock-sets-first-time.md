@@ -16,3 +16,5 @@
 
 The slow clock still sets the first time if it writes one of the first two records, as in 0.4.0, or if fewer than four correct records follow each other. It also does as the third or fourth record, if it is at most 5 minutes behind or the next record is of a later report.
 These logs equal a correct clock beside scattered misdated records, or beside the batches of a fast gateway. Letting batches of four add up to a confirmation would make the correct records of that log late. `ignoresASlowClockThatWritesTheFirstRecord` is an expected failure.
+
+[A comparison of six other rules](../ambiguous-sparse-logs.md) has the logs that look alike.

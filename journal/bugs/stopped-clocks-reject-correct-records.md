@@ -20,3 +20,5 @@ If the clocks had stopped before the job started, they set its log time, and the
 That log equals [a correct batch with the scattered records of a wrong year](isolated-misdated-records-confirm-jump.md), which must not wait in a join for that year. `rejectsNoCorrectRecordBesideAMajorityThatStoppedLongAgo` shows it.
 
 Before a sorted operator, a clock with fewer than four interrupted reports can be rejected too, since it equals a few misdated records.
+
+[A comparison of six other rules](../ambiguous-sparse-logs.md) has the logs that look alike.

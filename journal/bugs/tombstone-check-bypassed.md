@@ -26,5 +26,8 @@ A checkpoint's identity cannot hold a table's keys, but the join's state has the
 **Fix.** After a gap, the source sends the offsets that the log still has to the joins [with the gap](../missing-versions.md). A join scans its table once, and fails each lookup of a version that the log lacks.
 `MissingVersionsTest` and `GapDetectorTest` test that. Offsets, unlike keys, also reveal [a filtered replacement](dropped-replacement-hides-version.md).
 
-**Open.** The read has no limit of bytes, and blocks the fetch thread. The offsets travel in one message, so only the latest ranges are compared that fit the partition's share of 262,144 and the task's buffer memory. For the older versions of a more fragmented table,
-a setting that is not lowered and raised unobserved remains [an assumption](../../docs/guarantees.md#assumptions). `GapDetectorTest` shows that as an expected failure.
+**Large tables.** The offsets travel in one message, which held 262,144 ranges. The older versions of a more fragmented table were not compared, and a lookup took them silently.
+`RetainedOffsets` now encodes the lengths of the ranges, so the same 4 MiB hold about 1.5 million. Beyond that, the join stores the first offset that it has compared, and [fails each lookup of an earlier version](large-table-stops-after-gap.md).
+A scan that retention passed also ended without a comparison, and is now repeated. The tests are `MissingVersionsTest.publishesNoRowWithALostVersionOfATableThatIsTooLargeToCompare`, `RetainedOffsetsTest` and `GapDetectorTest`.
+
+**Cost.** The read has no limit of bytes, and blocks the fetch thread.

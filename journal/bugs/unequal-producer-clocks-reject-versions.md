@@ -25,3 +25,5 @@ No default can accept them: the log equals one that `ignoresRecordsThatAreDatedA
 | give the faster clock's records the log time | A misdated version takes effect early. |
 | fail the job | One misdated record would stop a job that now only rejects it. Without a sink for rejects, it fails already. |
 | name `withMaxJump` in the reject (chosen) | `rejectsNoVersionOfTwoDenseProducersWhoseSkewIsDeclared` shows the way on. |
+
+[A comparison of six other rules](../ambiguous-sparse-logs.md) has the logs that look alike.

@@ -4,7 +4,7 @@
 - **Symptom.** After a change from `keyBy(Order::customer)` to `keyBy(Order::shop)`, shop 1 continued the total of customer 1.
 - **Cause.** A plan had only the key's type.
 - **Fix.** A plan stores the hashes of the keys of 32 generated records, and the components that they depend on. A different key for an equal record refuses the update. The stored JAR supplies them for a job of an earlier release. Agreement proves nothing, so [a narrower assumption](../update-evidence.md#what-stays-undetectable) stays.
-- **Rejected.** A method's name or bytecode differs after a harmless refactoring, and is equal for `id % parameter`. Real records would have to be kept in checkpoints beyond their time to live, and an aggregating window never receives them. The price of generated ones: a function that differs only for values that the input never had needs the option.
+- **Rejected.** A method's name or bytecode differs after a harmless refactoring, and is equal for `id % parameter`. [Real records](key-samples-miss-or-harm.md#real-records) are not always available, so they only add to the generated ones. The price of those: a function that differs only for values that the input never had needs the option.
 - **Small integers.** With an `int` of nine digits as its scale, the text of a `BigDecimal` key exhausted the heap of the planning worker. So [the numbers ascend](key-samples-miss-or-harm.md).
 - **Lookup keys** of a temporal join are not compared, since only the versions are stored by key.
 - **Test.** `FunctionUpdateTest` tries each pair of twelve key functions on four kinds of operator.

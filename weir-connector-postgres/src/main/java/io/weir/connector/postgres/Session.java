@@ -21,11 +21,17 @@ final class Session implements AutoCloseable {
       SET LOCAL lock_timeout = %s; SET LOCAL jit = off;
       """;
 
+  /**
+   * In a serializable transaction, a sequential scan of the small progress table reads the rows of
+   * all shards, so the server would abort one of any two shards that overlap.
+   */
+  private static final String AVOID_TABLE_SCANS = "SET LOCAL enable_seqscan = off; ";
+
   private static final String READ_SETTINGS =
       """
       SELECT (1000 * extract(epoch FROM current_setting('lock_timeout')::interval))::integer,
         (1000 * extract(epoch FROM current_setting('statement_timeout')::interval))::integer,
-        current_setting('transaction_read_only')""";
+        current_setting('transaction_read_only'), current_setting('transaction_isolation')""";
 
   private final Connection connection;
   private final String beginSql;
@@ -39,7 +45,9 @@ final class Session implements AutoCloseable {
       throw new SQLException("the server is a standby or is read-only", "25006");
     }
     int socketTimeoutMillis = connection.getNetworkTimeout();
-    beginSql = BEGIN.formatted(selectTimeout(settings.get(0), socketTimeoutMillis / 2));
+    beginSql =
+        BEGIN.formatted(selectTimeout(settings.get(0), socketTimeoutMillis / 2))
+            + (settings.get(3).equals("serializable") ? AVOID_TABLE_SCANS : "");
     statementTimeoutMillis = selectTimeout(settings.get(1), socketTimeoutMillis);
   }
 

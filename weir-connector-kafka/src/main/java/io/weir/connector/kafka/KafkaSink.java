@@ -22,6 +22,9 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +197,17 @@ public final class KafkaSink<T> implements Sink<T>, ServerIdProvider {
 
   @Override
   public int fetchPartitionCount() throws IOException {
-    return BrokerClient.fetchPartitionCount(settings, topic);
+    try (var client = new BrokerClient(settings)) {
+      int partitionCount = client.fetchLeaders(topic).size();
+      ApiVersionsResponse versions = client.sendToAnyBroker(new ApiVersionsRequest.Builder());
+      BrokerClient.checkError(versions.data().errorCode(), "list the broker's requests");
+      if (versions.apiVersion(ApiKeys.DESCRIBE_TRANSACTIONS.id) == null) {
+        throw new IllegalStateException(
+            "the sink of topic=%s needs Kafka 3.0 or later: the broker lacks DescribeTransactions"
+                .formatted(topic));
+      }
+      return partitionCount;
+    }
   }
 
   /** Encodes the forms that {@link BatchChunkBuilder#addRecord} takes. */

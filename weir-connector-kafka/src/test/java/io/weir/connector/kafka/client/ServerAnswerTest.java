@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.weir.connector.kafka.FakeBroker;
+import io.weir.connector.kafka.TestSinks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
@@ -131,6 +133,22 @@ final class ServerAnswerTest {
     assertThat(catchThrowable(() -> client.fetchCurrentMetadata(TOPIC)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("NOT_CONTROLLER");
+  }
+
+  @Test
+  void refusesASinkAtItsPlanningBeforeKafka3() throws IOException {
+    var sink = TestSinks.createSink(FakeBroker.createSettings(Map.of(), broker), TOPIC);
+    assertThat(sink.fetchPartitionCount()).isEqualTo(1);
+    var listVersions = broker.handlers.get(ApiKeys.API_VERSIONS);
+    broker.handlers.put(
+        ApiKeys.API_VERSIONS,
+        request -> {
+          var response = (ApiVersionsResponseData) listVersions.apply(request);
+          response.apiKeys().remove(response.apiKeys().find(ApiKeys.DESCRIBE_TRANSACTIONS.id));
+          return response;
+        });
+
+    assertThat(catchThrowable(sink::fetchPartitionCount)).hasMessageContaining("needs Kafka 3.0");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /**
  * Reads a file, or the files of a directory, that all workers see under the same absolute path.
@@ -145,6 +146,17 @@ public final class FileSource<T extends Record> implements Source<T> {
           file.normalize().toUri().getRawPath(), createUnreadPartition(file).getLogIdentity());
     }
     return identities;
+  }
+
+  @Override
+  public void scanFirstRecords(List<Long> startOffsets, Predicate<? super T> visitor)
+      throws IOException {
+    var rows = new FirstRows<T>(visitor);
+    for (Path file : listFiles()) {
+      if (!rows.scanFile(createUnreadPartition(file))) {
+        return;
+      }
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,20 @@ class FileSourceTest extends SourceContract {
   @Override
   protected void addPartition(int partition) throws IOException {
     Files.write(getFile(partition), getFormat().createHeader());
+  }
+
+  @Test
+  void scansTheFirstValidRecordsOfItsFiles() throws IOException {
+    Source<Sample> following = createSource(3);
+    appendRecords(0, createSamples(0, 10));
+    Files.writeString(getFile(0), "malformed\n", StandardOpenOption.APPEND);
+    appendRecords(2, createSamples(10, 20));
+
+    for (var source : List.of(following, FileSource.readOnce(directory, getFormat()))) {
+      var samples = new ArrayList<Sample>();
+      source.scanFirstRecords(List.of(), sample -> samples.add(sample) && samples.size() < 15);
+      assertThat(samples).isEqualTo(createSamples(0, 15));
+    }
   }
 
   @Test

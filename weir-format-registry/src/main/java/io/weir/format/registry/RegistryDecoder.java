@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes Confluent's wire format: a zero byte, a schema id of four big-endian bytes, and a
- * payload. It fetches each schema once. An id means nothing in another registry at the same
- * address, so no result outlives the decoder. An unknown id is a failed request and no malformed
- * value, since the registry may lag behind its registration.
+ * payload. It fetches each schema once, unless its {@link SchemaBudget} is full. An id means
+ * nothing in another registry at the same address, so no result outlives the decoder. An unknown id
+ * is a failed request and no malformed value, since the registry may lag behind its registration.
  */
 public final class RegistryDecoder<T> implements SchemaDecoder<T> {
   static final int HEADER_BYTES = 5;
@@ -30,6 +30,7 @@ public final class RegistryDecoder<T> implements SchemaDecoder<T> {
   private final Function<RegistrySchema, Decoder<T>> compiler;
   private final Map<Integer, CompletableFuture<Decoder<T>>> decodersById =
       new ConcurrentHashMap<>();
+  private final SchemaBudget budget;
 
   /** The known schema of the last value. An entry is immutable, so a race only causes a lookup. */
   private Entry<T> last = new Entry<>(-1, createRejector("no schema"));
@@ -41,6 +42,15 @@ public final class RegistryDecoder<T> implements SchemaDecoder<T> {
    */
   public RegistryDecoder(
       SchemaRegistry registry, String schemaType, Function<RegistrySchema, Decoder<T>> compiler) {
+    this(registry, schemaType, compiler, Runtime.getRuntime().maxMemory() / 16);
+  }
+
+  RegistryDecoder(
+      SchemaRegistry registry,
+      String schemaType,
+      Function<RegistrySchema, Decoder<T>> compiler,
+      long maxCacheBytes) {
+    budget = new SchemaBudget(maxCacheBytes);
     this.registry = registry;
     this.schemaType = schemaType;
     this.compiler = compiler;
@@ -110,6 +120,12 @@ public final class RegistryDecoder<T> implements SchemaDecoder<T> {
 
   private Decoder<T> fetchDecoder(int id) throws IOException {
     RegistrySchema schema = registry.fetchSchema(id);
+    Decoder<T> decoder = compileSchema(id, schema);
+    budget.addSchema(id, schema).forEach(decodersById::remove);
+    return decoder;
+  }
+
+  private Decoder<T> compileSchema(int id, RegistrySchema schema) throws IOException {
     if (!schema.type().equals(schemaType)) {
       return createRejector(
           "schemaId=%d has schemaType=%s, and not %s".formatted(id, schema.type(), schemaType));

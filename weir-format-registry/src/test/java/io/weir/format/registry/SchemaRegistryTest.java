@@ -11,6 +11,7 @@ import io.weir.testing.server.SchemaRegistryServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,26 @@ final class SchemaRegistryTest {
     assertThat(declared.decodeValue(VALUE, 0, VALUE.length)).isEqualTo("text x");
     parameters.put("schema-registry.invalid-ids", "5-2");
     assertThatThrownBy(this::createDecoder).hasMessageContaining("no id or range");
+  }
+
+  @Test
+  void fetchesASchemaAgainAfterItsEviction() throws Exception {
+    var registry = SchemaRegistry.fromParameters(parameters);
+    var values = new ArrayList<byte[]>();
+    var decoder =
+        new RegistryDecoder<String>(registry, "AVRO", schema -> (_, _, _) -> schema.text(), 20_000);
+    for (int index = 0; index < 10; index++) {
+      var schema = new RegistrySchema("AVRO", "text" + index, List.of());
+      values.add(encodeText(new RegistryEncoder<>(registry, "subject", schema, (_, _) -> {})));
+      assertThat(decoder.decodeValue(values.getLast(), 0, 5)).isEqualTo("text" + index);
+    }
+
+    server.setAvailable(false);
+    assertThat(decoder.decodeValue(values.get(7), 0, 5)).isEqualTo("text7");
+    assertThatThrownBy(() -> decoder.decodeValue(values.getFirst(), 0, 5))
+        .hasMessageContaining("status=503");
+    server.setAvailable(true);
+    assertThat(decoder.decodeValue(values.getFirst(), 0, 5)).isEqualTo("text0");
   }
 
   @Test

@@ -32,6 +32,10 @@ public final class BatchWriter {
     records.setPosition(BatchFormat.RECORDS);
   }
 
+  public int getCapacityBytes() {
+    return records.getArray().length;
+  }
+
   public int getSizeBytes() {
     return records.getPosition();
   }

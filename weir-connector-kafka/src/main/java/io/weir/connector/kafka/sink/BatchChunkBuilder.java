@@ -26,6 +26,9 @@ public final class BatchChunkBuilder implements ChunkBuilder {
   private static final byte FORMAT_VERSION = 1;
   private static final int MAX_BATCH_BYTES = 900_000;
 
+  /** A writer that has grown by doubling is up to twice as large as its batch. */
+  private static final int MAX_IDLE_BYTES_PER_INPUT_BYTE = 4;
+
   /** One batch of a chunk. */
   record Batch(int partition, ByteBuffer bytes) {}
 
@@ -37,6 +40,11 @@ public final class BatchChunkBuilder implements ChunkBuilder {
   private final SourceRecord extended = new SourceRecord();
   private final Compression compression;
   private final ByteWriter chunk = new ByteWriter();
+
+  /** The uncompressed size of the current chunk's finished batches, and the largest so far. */
+  private long inputBytes;
+
+  private long maxInputBytes;
 
   public BatchChunkBuilder(int partitionCount, Compression compression) {
     this.compression = compression;
@@ -112,12 +120,26 @@ public final class BatchChunkBuilder implements ChunkBuilder {
         idleWriters.push(batch);
       }
     }
+    maxInputBytes = Math.max(maxInputBytes, inputBytes);
+    inputBytes = 0;
+    if (countIdleBytes() > MAX_IDLE_BYTES_PER_INPUT_BYTE * maxInputBytes) {
+      idleWriters.clear();
+    }
     byte[] result = chunk.toByteArray();
     chunk.setPosition(1);
     return result;
   }
 
+  long countIdleBytes() {
+    long byteCount = 0;
+    for (BatchWriter writer : idleWriters) {
+      byteCount += writer.getCapacityBytes();
+    }
+    return byteCount;
+  }
+
   private void finishBatch(int partition, BatchWriter batch) {
+    inputBytes += batch.getSizeBytes();
     chunk.writeInt(partition);
     chunk.writeInt(0);
     int start = chunk.getPosition();

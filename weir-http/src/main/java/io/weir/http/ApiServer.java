@@ -51,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
   private final SavepointScheduler savepoints;
   private final ApiRoutes routes;
   private final PauseDetector pauses;
+  private final UploadBudget uploads = new UploadBudget(Runtime.getRuntime().maxMemory());
   private final HttpService service = new HttpService(this::routeRequest);
   private final ScheduledExecutorService sampler =
       Executors.newScheduledThreadPool(3, Thread.ofVirtual().factory());
@@ -136,10 +137,21 @@ public final class ApiServer implements AutoCloseable {
     if (!List.of("GET", "POST").contains(method)) {
       throw new HttpException(HTTP_NOT_FOUND, "there is no endpoint with method=" + method);
     }
-    byte[] body =
-        method.equals("POST")
-            ? readBody(exchange, path.equals("/api/jars") ? MAX_JAR_BYTES : MAX_REQUEST_BYTES)
-            : null;
+    if (!path.equals("/api/jars") || !method.equals("POST")) {
+      return dispatchRequest(exchange, MAX_REQUEST_BYTES, receivedNanos);
+    }
+    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
+    return uploads.runUpload(
+        declaredLength == null ? MAX_JAR_BYTES : Long.parseLong(declaredLength),
+        () -> dispatchRequest(exchange, MAX_JAR_BYTES, receivedNanos));
+  }
+
+  /** Reads the body of an authenticated request, and handles or forwards the request. */
+  private Response dispatchRequest(HttpExchange exchange, int maxBodyBytes, long receivedNanos)
+      throws IOException {
+    String method = exchange.getRequestMethod();
+    String path = exchange.getRequestURI().getRawPath();
+    byte[] body = method.equals("POST") ? readBody(exchange, maxBodyBytes) : null;
     if (!path.startsWith("/api/") || control.isLeader()) {
       return callRoute(method, path, body == null ? new byte[0] : body);
     }

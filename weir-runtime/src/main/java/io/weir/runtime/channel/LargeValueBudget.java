@@ -58,6 +58,28 @@ public final class LargeValueBudget {
     return blob.readBytes();
   }
 
+  /**
+   * Like {@link #reserveBytes}, for a value that is read in parts and has reached {@code
+   * valueBytes}. The action holds those parts while it waits, so it waits only once, for the whole
+   * budget, and no other value starts to grow meanwhile.
+   */
+  public static void extendReservation(int valueBytes) {
+    if (valueBytes < MIN_VALUE_BYTES) {
+      return;
+    }
+    Reservation reservation = RESERVATION.get();
+    LargeValueBudget budget = reservation.budget;
+    if (budget == null || Math.min(valueBytes, budget.maxBytes) <= reservation.byteCount) {
+      return;
+    }
+    int addedBytes = Math.min(valueBytes, budget.maxBytes) - reservation.byteCount;
+    if (!budget.freeBytes.hasQueuedThreads() && budget.freeBytes.tryAcquire(addedBytes)) {
+      reservation.byteCount += addedBytes;
+    } else {
+      reserveBytes(Integer.MAX_VALUE);
+    }
+  }
+
   /** Runs {@code action} on the current thread, and then releases its reservation. */
   public void runAction(Runnable action) {
     Reservation reservation = RESERVATION.get();

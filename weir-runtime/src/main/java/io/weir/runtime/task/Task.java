@@ -372,6 +372,10 @@ public final class Task {
     } else if (!checkpointer.isAligning()) {
       chain.outputEdges.values().forEach(OutputEdge::refreshStamp);
     }
+    if (store != null && hasWorked) {
+      // A backlog has few snapshots, and its lists must not keep their expired elements until then.
+      store.advanceTime(chain.getOutputWatermark());
+    }
     setup.context().record().setDerived(0, 0);
     long idleNanos = sliceStartNanos - sliceEndNanos;
     sliceEndNanos = scheduler.getNanoTime();

@@ -38,6 +38,23 @@ final class LargeValueBudgetTest {
     }
   }
 
+  /** The waiting actions hold at most the budget, and one more action runs. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void limitsValuesThatAreReadInParts(int seed) throws Exception {
+    var random = new Random(seed);
+    var actions = new ArrayList<Callable<Object>>();
+    for (int index = 0; index < 40; index++) {
+      int partCount = 1 + random.nextInt(MAX_BYTES >> 20);
+      actions.add(Executors.callable(() -> budget.runAction(() -> readParts(partCount))));
+    }
+    try (var executor = Executors.newFixedThreadPool(16)) {
+      for (Future<Object> result : executor.invokeAll(actions)) {
+        result.get();
+      }
+    }
+  }
+
   @Test
   void admitsAValueAboveTheBudgetAfterAFailedAction() {
     for (int index = 0; index < 2; index++) {
@@ -48,6 +65,15 @@ final class LargeValueBudgetTest {
           };
       assertThatIllegalStateException().isThrownBy(() -> budget.runAction(action));
     }
+  }
+
+  private void readParts(int partCount) {
+    for (int count = 1; count <= partCount; count++) {
+      LargeValueBudget.extendReservation(count << 20);
+      assertThat(usedBytes.addAndGet(1 << 20)).isLessThanOrEqualTo(3L * MAX_BYTES);
+      LockSupport.parkNanos(100_000);
+    }
+    usedBytes.addAndGet(-((long) partCount << 20));
   }
 
   private void useValues(int[] valueSizes) {

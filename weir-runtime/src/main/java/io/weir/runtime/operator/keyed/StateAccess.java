@@ -83,7 +83,7 @@ final class StateAccess<V> {
       return readEntry(namespace, key);
     }
     return table.readList(
-            namespace, key, record.timestamp, LargeValueBudget::reserveBytes, clearBuffer())
+            namespace, key, record.timestamp, LargeValueBudget::extendReservation, clearBuffer())
         ? readBuffer()
         : null;
   }

@@ -116,7 +116,7 @@ public final class PaneTable {
 
   private boolean readValue(StateTable table, long namespace, StateKey key, ByteWriter value) {
     return holdsLists
-        ? table.readList(namespace, key, Times.UNKNOWN, LargeValueBudget::reserveBytes, value)
+        ? table.readList(namespace, key, Times.UNKNOWN, LargeValueBudget::extendReservation, value)
         : table.getValue(namespace, key, value);
   }
 

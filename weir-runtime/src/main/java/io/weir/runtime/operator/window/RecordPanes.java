@@ -393,7 +393,7 @@ abstract sealed class RecordPanes implements Panes {
                   ELEMENT_OVERHEAD_BYTES,
                   MAX_LOADED_BYTES));
     }
-    LargeValueBudget.reserveBytes((int) sizeBytes);
+    LargeValueBudget.extendReservation((int) sizeBytes);
     loaded.get(port).add(copyRecords(port, list));
   }
 

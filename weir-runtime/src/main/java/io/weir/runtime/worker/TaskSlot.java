@@ -19,6 +19,7 @@ import io.weir.runtime.task.TaskHost;
 import io.weir.runtime.task.TaskSetup;
 import io.weir.state.TaskSnapshot;
 import io.weir.state.checkpoint.JobStorage;
+import io.weir.state.checkpoint.SpillScope;
 import io.weir.state.keyed.KeyedStore;
 import java.io.IOException;
 import java.util.List;
@@ -195,6 +196,10 @@ final class TaskSlot {
   }
 
   private Task createTask(long reserveBytes, Runnable readyListener) throws IOException {
+    return SpillScope.callConstructor(() -> restoreTask(reserveBytes, readyListener));
+  }
+
+  private Task restoreTask(long reserveBytes, Runnable readyListener) throws IOException {
     Deployment deployment = context.deployment();
     PhysicalGraph graph = buildGraph();
     graph.checkMatches(deployment.plan());
@@ -260,7 +265,11 @@ final class TaskSlot {
     }
     actor.executeAction(
         task -> {
-          task.finishLoading(store);
+          SpillScope.callConstructor(
+              () -> {
+                task.finishLoading(store);
+                return task;
+              });
           readyListener.run();
         });
   }

@@ -24,6 +24,7 @@ final class StoredBlob implements Blob {
 
   private final CheckpointStorage storage;
   private final int length;
+  private final @Nullable SpillScope scope = SpillScope.findCurrent();
   private Retention retention;
   private byte @Nullable [] bytes;
   private SpillFiles.@Nullable Range spillRange;
@@ -97,6 +98,9 @@ final class StoredBlob implements Blob {
 
   @Override
   public synchronized void spillBytes() {
+    if (scope != null && bytes != null) {
+      scope.addBlob(this);
+    }
     if (bytes != null && location == null && retention != Retention.REFUSED_BY_DISK) {
       spillRange = storage.getSpillFiles().writeRange(bytes);
       if (spillRange == null) {
@@ -132,6 +136,11 @@ final class StoredBlob implements Blob {
     if (--referenceCount == 0) {
       releaseSpillSpace();
     }
+  }
+
+  /** Frees the disk space of a blob whose references are lost. */
+  synchronized void discardSpilledBytes() {
+    releaseSpillSpace();
   }
 
   /** A blob in a checkpoint log is part of many objects. Blocks like {@link #readBytes}. */

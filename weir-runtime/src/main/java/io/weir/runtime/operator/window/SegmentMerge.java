@@ -33,10 +33,7 @@ final class SegmentMerge {
   /** A record with its encoded value, and its {@link io.weir.runtime.record.InputPositions}. */
   @SuppressWarnings("ArrayRecordComponent")
   record EncodedRecord(long timestamp, byte[] position, byte[] value) {
-    static final Comparator<EncodedRecord> ORDER =
-        Comparator.comparingLong(EncodedRecord::timestamp)
-            .thenComparing(EncodedRecord::position, Arrays::compareUnsigned)
-            .thenComparing(EncodedRecord::value, Arrays::compare);
+    static final Comparator<EncodedRecord> ORDER = EncodedRecord::compareRecords;
 
     static EncodedRecord readFrom(ByteReader input) {
       return new EncodedRecord(
@@ -56,6 +53,14 @@ final class SegmentMerge {
     /** Returns a lower bound of this record, whose size does not depend on the value. */
     EncodedRecord removeValue() {
       return new EncodedRecord(timestamp, position, new byte[0]);
+    }
+
+    private static int compareRecords(EncodedRecord left, EncodedRecord right) {
+      if (left.timestamp != right.timestamp) {
+        return Long.compare(left.timestamp, right.timestamp);
+      }
+      int order = Arrays.compareUnsigned(left.position, right.position);
+      return order != 0 ? order : Arrays.compare(left.value, right.value);
     }
   }
 
@@ -187,7 +192,7 @@ final class SegmentMerge {
 
   /** The unfinished runs of the current merge. */
   private final PriorityQueue<Run> queue =
-      new PriorityQueue<>((left, right) -> EncodedRecord.ORDER.compare(left.head, right.head));
+      new PriorityQueue<>((left, right) -> EncodedRecord.compareRecords(left.head, right.head));
 
   /** True once {@code runs} can be merged within the buffer. */
   private boolean fitsBuffer;

@@ -5,4 +5,5 @@
 - **Cause.** A join's waiting records, a merge buffer and a frame queue removed an entry before they read its blob. If the read failed, the task's cleanup no longer found that blob.
 - **Fix.** They read first.
 - **Test.** `releasesEachBlobAfterAFailedRead` in `WaitingRecordsTest` and `StampOrderTest`, and `FrameQueueTest`.
-- **What remains.** A task whose restore fails has no cleanup, so what it has spilled until then stays likewise. That needs an owner for the blobs of a task under construction.
+- **A failed restore** had no cleanup at all, so what it had spilled stayed likewise. A `SpillScope` now owns the blobs that a task under construction creates and spills, and frees their disk space if it fails. `SpillScopeTest` covers the scope; no test fails a whole task's restore after a spill.
+- **Cost.** One lookup of a scoped value for each blob.

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +55,9 @@ final class S3Store implements ScanningStore {
 
   /** The transfer of this size takes about as long as a request's fixed delay. */
   private static final int STRIPE_BYTES = 1_000_000;
+
+  /** As long as the attempts of a request to a silent server take. */
+  private static final Duration MAX_THROTTLED_READ_TIME = Duration.ofSeconds(60);
 
   private interface Request<T> {
     T sendRequest() throws IOException;
@@ -172,7 +176,7 @@ final class S3Store implements ScanningStore {
     }
     String range = "bytes=" + offset + "-" + (offset + target.remaining() - 1);
     long length =
-        translateErrors(
+        repeatThrottledRead(
             name,
             () ->
                 client.getObject(
@@ -310,6 +314,25 @@ final class S3Store implements ScanningStore {
       }
     } catch (IOException exception) {
       throw RetryableException.create(exception.getMessage(), exception);
+    }
+  }
+
+  /**
+   * A restore can exceed the server's request limit, and would start anew after one failed read.
+   * The SDK pauses between the attempts of each call.
+   */
+  private <T> T repeatThrottledRead(String name, Request<T> request) throws IOException {
+    long deadlineNanos = System.nanoTime() + MAX_THROTTLED_READ_TIME.toNanos();
+    while (true) {
+      try {
+        return translateErrors(name, request);
+      } catch (IOException exception) {
+        if (!(exception.getCause() instanceof S3Exception response
+            && ThrottlingMonitor.isThrottlingStatus(response.statusCode())
+            && System.nanoTime() - deadlineNanos < 0)) {
+          throw exception;
+        }
+      }
     }
   }
 

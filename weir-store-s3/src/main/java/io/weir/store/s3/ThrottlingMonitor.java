@@ -15,11 +15,14 @@ final class ThrottlingMonitor implements ExecutionInterceptor {
 
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
-    int statusCode = context.httpResponse().statusCode();
-    if (statusCode == HttpStatusCode.SERVICE_UNAVAILABLE
-        || statusCode == HttpStatusCode.THROTTLING) {
+    if (isThrottlingStatus(context.httpResponse().statusCode())) {
       backoffEndNanos = System.nanoTime() + MAX_BACKOFF.toNanos();
     }
+  }
+
+  static boolean isThrottlingStatus(int statusCode) {
+    return statusCode == HttpStatusCode.SERVICE_UNAVAILABLE
+        || statusCode == HttpStatusCode.THROTTLING;
   }
 
   boolean isThrottled() {

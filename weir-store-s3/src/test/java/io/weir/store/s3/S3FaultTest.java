@@ -114,6 +114,19 @@ class S3FaultTest {
     assertThat(results).allSatisfy(result -> assertThat(result.get()).isTrue());
   }
 
+  /** A failed read ends its attempt, and the next attempt's restore would be throttled again. */
+  @Test
+  void repeatsARangeReadWhoseAttemptsAreAllThrottled() throws IOException {
+    responses.addAll(
+        Collections.nCopies(S3Location.MAX_ATTEMPT_COUNT, createError(503, "SlowDown")));
+    addResponse(206, "abcd", 4);
+    var target = ByteBuffer.allocate(4);
+
+    store.readRange("a", 5, target);
+
+    assertThat(target.array()).asString(StandardCharsets.UTF_8).isEqualTo("abcd");
+  }
+
   /** Without latency samples, a request is hedged after 1 s. The first one loads the classes. */
   @Test
   void sendsNoHedgeForARequestThatWasThrottled() throws IOException {

@@ -19,7 +19,6 @@ import io.weir.connector.kafka.KafkaSettings;
 import io.weir.connector.kafka.KafkaSink;
 import io.weir.connector.kafka.KafkaSource;
 import io.weir.runtime.plan.PhysicalGraph;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriver;
 import java.io.IOException;
 import java.time.Duration;
@@ -225,7 +224,6 @@ final class AsyncMapTest {
   }
 
   @Test
-  @ExpectedFailure(value = "driver-makes-one-retry-per-step", message = "attempts within an hour")
   void makesAllRetriesThatAreDueInOneStepOfTheClock() {
     var attemptCount = new AtomicInteger();
     AsyncFunction<Item, Item> function =
@@ -237,6 +235,31 @@ final class AsyncMapTest {
       driver.pipeInput("items", ITEM);
       driver.advanceClock(Duration.ofHours(1));
       assertThat(attemptCount).as("attempts within an hour").hasValue(10);
+    }
+  }
+
+  /** Each record's call fails 30 times, and the next record waits for its capacity. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void makesTheSameRetriesAtAnyDivisionOfTheTime(long seed) {
+    var random = new Random(seed);
+    var attemptCount = new AtomicInteger();
+    AsyncFunction<Item, Item> function =
+        (item, _) ->
+            attemptCount.incrementAndGet() % 31 == 0
+                ? CompletableFuture.completedFuture(item)
+                : CompletableFuture.failedFuture(new IOException("unavailable"));
+    Duration delay = Duration.ofSeconds(20);
+    var options = AsyncOptions.of(1, Duration.ofSeconds(1)).withBackoff(delay, delay);
+    try (var driver = new JobTestDriver(createJob(function, options), Map.of())) {
+      driver.pipeInput("items", ITEM, ITEM);
+      long firstMillis = random.nextLong(900_000);
+      driver.advanceClock(Duration.ofMillis(firstMillis));
+      driver.advanceClock(Duration.ofMillis(900_000 - firstMillis));
+      assertThat(attemptCount).as("attempts within 900 s").hasValueBetween(46, 48);
+
+      driver.advanceClock(Duration.ofDays(10_000));
+      assertThat(attemptCount).hasValue(62);
     }
   }
 

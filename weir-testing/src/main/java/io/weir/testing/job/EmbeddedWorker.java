@@ -191,15 +191,28 @@ final class EmbeddedWorker implements CoordinatorClient {
   /** Runs the job until {@code condition} holds after a round, and rethrows a task's failure. */
   void runUntil(BooleanSupplier condition) {
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      scheduler.runActions(ROUND);
-      if (error != null) {
-        throw new JobFailedException(error);
-      }
+      runRound(ROUND);
       if (condition.getAsBoolean()) {
         return;
       }
     }
     throw new IllegalStateException("the job is still busy after roundCount=" + MAX_ROUND_COUNT);
+  }
+
+  /** Runs one round of at most {@code maxDuration} on the wall clock too. Returns its duration. */
+  Duration runClockRound(Duration maxDuration) {
+    Duration duration = maxDuration.compareTo(ROUND) < 0 ? maxDuration : ROUND;
+    scheduler.advanceWallClock(duration);
+    runRound(duration);
+    return duration;
+  }
+
+  /** Returns true if a task of the vertex {@code vertexId} holds records. */
+  boolean hasBufferedRecords(String vertexId) {
+    int vertexIndex = requireNonNull(deployment).plan().findVertex(vertexId);
+    return runtime.getReports().stream()
+        .flatMap(report -> report.tasks().stream())
+        .anyMatch(task -> task.vertexIndex() == vertexIndex && task.bufferedBytes() > 0);
   }
 
   /** Returns counters that change while any task has work. */
@@ -255,6 +268,13 @@ final class EmbeddedWorker implements CoordinatorClient {
     var result = new HashMap<>(parameters);
     result.putIfAbsent(RuntimeParameters.MAX_RECONNECT, "0");
     return Map.copyOf(result);
+  }
+
+  private void runRound(Duration duration) {
+    scheduler.runActions(duration);
+    if (error != null) {
+      throw new JobFailedException(error);
+    }
   }
 
   private Deployment.Base alignCheckpoint() {

@@ -17,8 +17,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * no broker or database. Not thread-safe.
  */
 public final class JobTestDriver implements AutoCloseable {
+  private final Set<String> asyncMapIds = new HashSet<>();
   private final ManualScheduler scheduler = new ManualScheduler();
   private final ObjectStore store;
   private final Map<String, InputLog> inputs = new TreeMap<>();
@@ -139,11 +142,16 @@ public final class JobTestDriver implements AutoCloseable {
 
   /**
    * Processes all input, advances the wall clock, and applies the idle timeouts and wall-clock
-   * timers that are then due. The clock starts at epoch millisecond 0.
+   * timers that are then due. The clock starts at epoch millisecond 0. While a call of a {@code
+   * mapAsync} awaits a retry, the clock advances in steps of at most 500 ms.
    */
   public void advanceClock(Duration duration) {
     runUntilIdle();
-    scheduler.advanceClock(duration);
+    Duration remaining = duration;
+    while (remaining.isPositive() && asyncMapIds.stream().anyMatch(worker::hasBufferedRecords)) {
+      remaining = remaining.minus(worker.runClockRound(remaining));
+    }
+    scheduler.advanceClock(remaining);
     runUntilIdle();
   }
 
@@ -293,7 +301,10 @@ public final class JobTestDriver implements AutoCloseable {
       case Operation.Write<?> write ->
           new Operation.Write<>(
               outputs.computeIfAbsent(id, _ -> restoreOutput(id, loader)).createSink(write.sink()));
-      case Operation.MapAsync<?, ?> map -> BlockingCalls.wrapOperation(map);
+      case Operation.MapAsync<?, ?> map -> {
+        asyncMapIds.add(id);
+        yield BlockingCalls.wrapOperation(map);
+      }
       default -> operation;
     };
   }

@@ -32,6 +32,10 @@ final class ManualScheduler implements Scheduler {
 
   void advanceClock(Duration duration) {
     nowNanos += duration.toNanos();
+    advanceWallClock(duration);
+  }
+
+  void advanceWallClock(Duration duration) {
     epochMillis += duration.toMillis();
   }
 

@@ -7,5 +7,5 @@
 - **Test.** `KafkaSourceTest.detectsRetentionBeforeTheFirstRead` and `PositionRepairTest.detectsRetentionAfterARepairToTheEarliestOffset`.
 - **Cost.** The planning [retries for 20 s](submission-in-failover-false-retention.md) if a leader is silent. If that one's log starts above 0, the job needs `skip-removed`. The plan grows by about 30 bytes for each partition. Jobs of earlier releases have [their own fix](earlier-release-unread-partition.md). An update of a failing job without any checkpoint takes the start anew, like a submission.
 - **Why one case is open.** A leader is silent during the submission, and its log starts at 5 when the job first reaches it. Either the log was trimmed before the submission, and the job must continue, or retention ran after the leader's return, and the job must stop. Kafka reports no time of a removal, and the remaining records and their timestamps can be equal, so no later check is right for both.
-- **Rejected.** Taking the first answer as the start loses the second job's records without an error. Refusing the submission also refuses every job whose log starts at 0, which runs correctly now. A longer wait only moves the limit, and the planning times out after 60 s.
+- **Rejected.** Taking the first answer as the start loses the second job's records without an error. Refusing the submission also refuses every job whose log starts at 0, which runs correctly now. A follower that answers applies retention by itself, so its start can lie above records that the leader still has. A longer wait only moves the limit, and the planning times out after 60 s.
 - **Test of the open case.** `StartOffsetTest.readsATrimmedLogWhoseLeaderWasSilentAtTheSubmission` is an expected failure.

@@ -6,6 +6,7 @@
 - **Fix.** A file reads its tail again when it continues, and checks it. Parsers share half of the task's memory. A source without any time confirms no jumps.
   `FollowedFileBudget` limits what remains, so that a submission is refused or the job fails.
 - **Measured.** With 20,000 files and two readers, the live heap grew by 46 MB: about 450 bytes for each file in each reader, with paths of 45 characters, and 1,400 in its own task.
+- **Failed attempt.** Limiting a listing only by its own size admitted 40,000 files on `256m`. The readers refused them, and the worker still ended in one of two runs. The limit is now what one worker can follow, however many there are.
 - **Test.** `ManyFilesTest` and `HeapLimitTest`.
 - **Cost.** One more read of 4 KiB for each block. A file whose parser was released reads its first block again.
 - **Not covered.** The files of `readOnce` are limited only by their count.

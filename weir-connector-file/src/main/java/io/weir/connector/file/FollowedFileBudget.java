@@ -33,10 +33,12 @@ final class FollowedFileBudget {
   }
 
   /**
-   * Returns the largest listing of {@code directory}, which a submission holds in several forms.
+   * Returns the most files of {@code directory} that fit one worker with two readers. More workers
+   * do not raise it: each holds all names and identities before its readers reserve anything.
    */
   int computeMaxFileCount(Path directory) {
-    return Math.clamp(maxBytes / (2 * estimateListedBytes(directory)), 1, Integer.MAX_VALUE);
+    long fileBytes = 2 * estimateListedBytes(directory) + OPEN_FILE_BYTES;
+    return Math.clamp(maxBytes / fileBytes, 1, Integer.MAX_VALUE);
   }
 
   /**

@@ -70,6 +70,7 @@ find_local_target() {
   case $1 in
     workers) has_role workers && echo all ;;
     leader) has_role coordinators && is_leader "$host" && list_coordinators ;;
+    [0-9]*) is_first coordinators && echo "$1" ;;
     *) has_role workers && list_workers | grep -x "$(find_region_worker "$run_name" "$1")" ;;
   esac
 }
@@ -81,6 +82,14 @@ restart_workers() {
   for id in $(list_workers); do restart_node "$id"; done
 }
 
+# Leaves this machine's workers half of the time of one core, for 90 s.
+overload_workers() {
+  local pid pids=$(cat "$directory"/pids/worker-*) end_seconds=$((SECONDS + 90)) cores=$(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status)
+  for pid in $pids; do taskset -a -c -p "${cores##*[-,]}" "$pid" >/dev/null || true; done
+  while ((SECONDS < end_seconds)); do kill -STOP $pids || true; sleep 0.05; kill -CONT $pids || true; sleep 0.05; done
+  for pid in $pids; do taskset -a -c -p "$cores" "$pid" >/dev/null || true; done
+}
+
 # Takes KIND:TARGET@SECONDS.
 inject_fault() {
   local name=${1%@*} id
@@ -88,11 +97,12 @@ inject_fault() {
   id=$(find_local_target "${name#*:}") || return 0
   sleep_until_offset "${1#*@}"
   if [[ $id != all ]] || is_first workers; then echo "$name($id) $(get_epoch_millis)" >>"$logs/faults.txt"; fi
-  if [[ $name == restart:workers ]]; then
-    restart_workers
-  else
-    apply_fault "${name%:*}" "$id" $(cd "$directory/pids" && cat "$id" $(list_coordinators) $(list_workers))
-  fi
+  case $name in
+    restart:workers) restart_workers ;;
+    overload:workers) overload_workers ;;
+    rescale:*) run_logged "rescale-${1#*@}" "$weir" job rescale "${cluster[@]}" "$run_name" --parallelism "$id" ;;
+    *) apply_fault "${name%:*}" "$id" $(cd "$directory/pids" && cat "$id" $(list_coordinators) $(list_workers)) ;;
+  esac
 }
 
 # Two jobs, with the settings of its lowest delay on one machine and Weir's output compression. Returns on the first member when they run.

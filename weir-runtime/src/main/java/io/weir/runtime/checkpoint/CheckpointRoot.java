@@ -12,6 +12,7 @@ import io.weir.runtime.channel.Marker;
 import io.weir.runtime.operator.source.BacklogLimits;
 import io.weir.runtime.pacing.ByteBudget;
 import io.weir.runtime.pacing.CloseRule;
+import io.weir.runtime.pacing.DutyCycle;
 import io.weir.runtime.pacing.IntervalRule;
 import io.weir.runtime.pacing.Transfer;
 import io.weir.runtime.pacing.Urgency;
@@ -63,6 +64,7 @@ public final class CheckpointRoot {
   private final Consumer<TreeMessage> tree;
   private final IntervalRule intervalRule;
   private final CloseRule closeRule = new CloseRule();
+  private final DutyCycle throttle = new DutyCycle();
   private final ByteBudget budget;
   private final GarbageCollector collector;
   private final CheckpointHistory history;
@@ -166,6 +168,11 @@ public final class CheckpointRoot {
   /** See {@link JobHost#limitInterval}. */
   public void limitInterval(long minIntervalMillis) {
     intervalRule.setLimitMillis(minIntervalMillis);
+  }
+
+  /** See {@link JobHost#throttleTasks}. */
+  public void recordThrottle(double taskShare) {
+    throttle.setShare(taskShare, context.scheduler().getNanoTime());
   }
 
   /** See {@link JobHost#notifyVerification}. */
@@ -318,7 +325,9 @@ public final class CheckpointRoot {
     } else if (request != null) {
       state = request.checkpointId == 0 ? State.REQUESTED : State.HALTED;
     } else {
-      state = intervalRule.hasLongBacklog() ? State.REQUESTED : State.IDLE;
+      // A throttle causes a backlog, whose checkpoints would take the processors that it frees.
+      boolean isDue = intervalRule.hasLongBacklog() && !throttle.isLimited(nowNanos);
+      state = isDue ? State.REQUESTED : State.IDLE;
     }
     proposeCommit();
     history.recordDurable(

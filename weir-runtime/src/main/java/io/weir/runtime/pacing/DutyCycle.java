@@ -30,9 +30,13 @@ public final class DutyCycle {
     paused &= newShare < 1;
   }
 
+  public boolean isLimited(long nowNanos) {
+    return share < 1 && nowNanos - expiryNanos < 0;
+  }
+
   /** Takes a slice's work, and returns the length of the pause that it starts, or 0. */
   public long recordWork(long workNanos, long nowNanos) {
-    if (share == 1 || nowNanos - expiryNanos >= 0) {
+    if (!isLimited(nowNanos)) {
       share = 1;
       return 0;
     }

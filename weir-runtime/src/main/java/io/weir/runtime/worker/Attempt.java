@@ -243,6 +243,7 @@ final class Attempt implements TaskHost, CheckpointNode.LocalTasks {
   /** Thread-safe. */
   void throttleTasks(double share) {
     slots.values().forEach(slot -> slot.throttleTask(share));
+    withRoot(root -> root.recordThrottle(share));
   }
 
   AttemptReport createReport() {

@@ -11,6 +11,7 @@ import io.weir.api.Windows;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
 import io.weir.coordinator.job.JobView;
+import io.weir.protocol.job.Deployment;
 import io.weir.protocol.job.JobSpec;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +64,28 @@ final class PacingSimulationTest {
       waitUntil(expected::isComplete);
       assertThat(queue.getMillis() - end).isLessThan(1000);
     }
+  }
+
+  @SeededTest(seedCount = 4)
+  void startsNoCheckpointsForTheBacklogOfAThrottle(long seed) {
+    submitJob(
+        seed,
+        8000,
+        times ->
+            times.filter(
+                _ -> {
+                  queue.addBusyMillis(1);
+                  return false;
+                }));
+    runUntilMillis(5000);
+    runThrottledUntilMillis(15_000);
+    long firstId = commits.getCommittedId();
+    runThrottledUntilMillis(45_000);
+    assertThat(commits.getCommittedId() - firstId).isBetween(1L, 3L);
+    assertThat(countAcknowledgedRecords()).isLessThan(4000);
+
+    runUntilMillis(82_000);
+    assertThat(countAcknowledgedRecords()).isEqualTo(source.listEntries().size());
   }
 
   @SeededTest(seedCount = 3)
@@ -162,6 +186,24 @@ final class PacingSimulationTest {
     var spec = new JobSpec("", 0, "job", "", Map.of("weir.relay-min-workers", "2"), List.of(), 4);
     var _ = cluster.callLeader(leader -> leader.submitJob(spec));
     waitUntil(() -> cluster.getLastRecord() != null);
+  }
+
+  private void runThrottledUntilMillis(long endMillis) {
+    Deployment deployment = cluster.getLastRecord().deployment();
+    while (queue.getMillis() < endMillis) {
+      cluster
+          .workers
+          .values()
+          .forEach(
+              worker -> worker.throttleTasks(deployment.job().id(), deployment.attempt(), 0.005));
+      runUntilMillis(queue.getMillis() + 500);
+    }
+  }
+
+  private long countAcknowledgedRecords() {
+    return IntStream.range(0, source.fetchPartitionCount())
+        .mapToLong(partition -> source.listAcknowledgedEntries(partition).size())
+        .sum();
   }
 
   private JobView readView() {

@@ -3,6 +3,7 @@ package io.weir.cli.cluster;
 import io.weir.cli.Main;
 import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogRotation;
+import io.weir.cli.process.ProcessPriority;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,11 +30,6 @@ record LocalNode(
     int port,
     List<String> jvmOptions,
     List<String> arguments) {
-  /** The kernel's autogroups schedule each session as a unit, with a nice value of its own. */
-  private static final List<String> LOW_PRIORITY_PREFIX =
-      List.of(
-          "sh", "-c", "echo 10 2>/dev/null >/proc/self/autogroup; exec nice -n 10 \"$@\"", "sh");
-
   Path getDataDirectory() {
     return root.resolve("nodes").resolve(id);
   }
@@ -82,7 +78,7 @@ record LocalNode(
     var command = new ArrayList<String>();
     if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
       command.add("/usr/bin/setsid");
-      command.addAll(lowPriority ? LOW_PRIORITY_PREFIX : List.of());
+      command.addAll(lowPriority ? ProcessPriority.LOW_PRIORITY_PREFIX : List.of());
     }
     command.addAll(
         List.of(

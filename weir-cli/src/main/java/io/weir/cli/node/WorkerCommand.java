@@ -6,6 +6,7 @@ import io.weir.cli.process.ErrorFile;
 import io.weir.cli.process.LogRotation;
 import io.weir.cli.process.MemoryGuard;
 import io.weir.cli.process.MemoryPlan;
+import io.weir.cli.process.ProcessPriority;
 import io.weir.cli.process.TerminationSignal;
 import io.weir.coordinator.membership.SameStoreNetwork;
 import io.weir.coordinator.membership.WorkerRegistration;
@@ -110,6 +111,10 @@ public final class WorkerCommand {
     clusterStore.startMonitor(STORE_CHECK_INTERVAL, ClusterStore::verifyStore);
     ObjectStore store = clusterStore.store();
     var scheduler = new ThreadScheduler(options.id, threadCount);
+    var _ =
+        scheduler
+            .getPriorityUse()
+            .thenRunAsync(ProcessPriority::restorePriority, scheduler::executeBlocking);
     var network =
         new NodeNetwork(
             options.id,

@@ -3,6 +3,8 @@ package io.weir.protocol.concurrent;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -51,6 +53,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   private final Set<LoopThread> loopThreads = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean overrunCheckScheduled = new AtomicBoolean();
+  private final CompletableFuture<@Nullable Void> priorityUse = new CompletableFuture<>();
   private final ThreadPoolExecutor loopPool;
   private final ThreadPoolExecutor blockingPool;
   private final ScheduledThreadPoolExecutor timer;
@@ -164,7 +167,13 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public Scheduler getPriorityScheduler() {
+    priorityUse.complete(null);
     return priorityScheduler == null ? this : priorityScheduler;
+  }
+
+  /** Returns a stage that the first call of {@link #getPriorityScheduler} completes. */
+  public CompletionStage<@Nullable Void> getPriorityUse() {
+    return priorityUse;
   }
 
   @Override

@@ -111,6 +111,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Five times the load](five-times-the-load.md)
 - [Where the time goes at the full size](full-size.md)
 - [The waits at the full size, before and after](full-size-waits.md)
+- [The next limits: 1,000 workers, 50 jobs, and faults at the full size](next-limits.md)
 - [Nexmark](nexmark.md)
 
 ## Testing

@@ -70,19 +70,20 @@ final class PacingSimulationTest {
   void startsNoCheckpointsForTheBacklogOfAThrottle(long seed) {
     submitJob(
         seed,
-        8000,
+        48_000,
         times ->
             times.filter(
                 _ -> {
                   queue.addBusyMillis(1);
                   return false;
                 }));
+    source.enableLagReports();
     runUntilMillis(5000);
     runThrottledUntilMillis(15_000);
     long firstId = commits.getCommittedId();
     runThrottledUntilMillis(45_000);
     assertThat(commits.getCommittedId() - firstId).isBetween(1L, 3L);
-    assertThat(countAcknowledgedRecords()).isLessThan(4000);
+    assertThat(countAcknowledgedRecords()).isLessThan(20_000);
 
     runUntilMillis(82_000);
     assertThat(countAcknowledgedRecords()).isEqualTo(source.listEntries().size());

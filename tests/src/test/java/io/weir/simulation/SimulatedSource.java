@@ -49,6 +49,8 @@ final class SimulatedSource<T> implements Source<T> {
   /** Null for a source that ends with its last record. */
   private BooleanSupplier endCondition;
 
+  private boolean reportsLag;
+
   SimulatedSource(
       EventQueue queue,
       CommitHistory commits,
@@ -151,6 +153,10 @@ final class SimulatedSource<T> implements Source<T> {
   /** Leaves the first time of each partition to the confirmation of jumps. */
   void requireFirstTimeConfirmation() {
     trustsSecondRecord = false;
+  }
+
+  void enableLagReports() {
+    reportsLag = true;
   }
 
   /** Lets a job start from a savepoint that precedes acknowledged records. */
@@ -312,6 +318,15 @@ final class SimulatedSource<T> implements Source<T> {
           queue.random.nextInt(queue.random.nextInt(200) == 0 ? 3000 : 50),
           () -> result.complete(endOffset));
       return result;
+    }
+
+    @Override
+    public long getLag() {
+      return offsets.entrySet().stream()
+          .filter(_ -> reportsLag)
+          .flatMap(position -> partitions.get(position.getKey()).stream().skip(position.getValue()))
+          .filter(entry -> entry.logTime() <= queue.getMillis())
+          .count();
     }
 
     @Override

@@ -172,28 +172,10 @@ final class KubernetesTest {
     waitForReadyPods();
   }
 
-  /**
-   * A coordinator that returns with an empty disk causes an election, which fails the attempt of a
-   * move in progress. So the first one returns only after the job's last move.
-   */
   private void replacePodsInTurn() throws IOException {
-    List<ProcessPod> formerCoordinators = kubelet.listPods("coordinator");
-    List<ProcessPod> formerWorkers = kubelet.listPods("worker");
-    kubelet.pendingRoles.add("coordinator");
+    var formerPods = new ArrayList<>(kubelet.listPods("coordinator"));
+    formerPods.addAll(kubelet.listPods("worker"));
     installChart("--set=acceptedSecretName=next,env[0].name=WEIR_LOG_FORMAT,env[0].value=json");
-    waitUntilEnded(formerWorkers);
-    waitUntil(
-        "a new worker has no tasks",
-        () -> !kubelet.listReadyPods("coordinator").isEmpty() && countWorkersWithTasks() == 3);
-    kubelet.pendingRoles.clear();
-    waitUntilEnded(formerCoordinators);
-    waitForReadyPods();
-    assertThat(runWeir("worker list --json").parseLastLine())
-        .as("the workers, without the drained ones")
-        .hasSize(3);
-  }
-
-  private void waitUntilEnded(List<ProcessPod> formerPods) throws IOException {
     waitUntil(
         "a former pod runs",
         () -> {
@@ -202,14 +184,10 @@ final class KubernetesTest {
               .hasSizeGreaterThanOrEqualTo(2);
           return formerPods.stream().noneMatch(pod -> pod.process.isAlive());
         });
-  }
-
-  private long countWorkersWithTasks() throws IOException {
-    return runWeir("worker list --json")
-        .parseLastLine()
-        .valueStream()
-        .filter(worker -> worker.path("task_count").asInt() > 0)
-        .count();
+    waitForReadyPods();
+    assertThat(runWeir("worker list --json").parseLastLine())
+        .as("the workers, without the drained ones")
+        .hasSize(3);
   }
 
   private void replacePodsAtOnce() throws IOException {

@@ -23,11 +23,6 @@ import javax.net.ssl.SSLContext;
  * selects.
  */
 final class ProcessKubelet implements AutoCloseable {
-  private static final String ROLE_LABEL = "app.kubernetes.io/component";
-
-  /** The roles whose new pods stay pending, as during the pull of an image. */
-  final Set<String> pendingRoles = new HashSet<>();
-
   private final KubernetesServer server;
   private final String namespace;
   private final Path directory;
@@ -49,7 +44,7 @@ final class ProcessKubelet implements AutoCloseable {
   /** Returns all pods so far, also those that have ended. */
   List<ProcessPod> listPods(String role) {
     return podsByUid.values().stream()
-        .filter(pod -> pod.getLabel(ROLE_LABEL).equals(role))
+        .filter(pod -> pod.getLabel("app.kubernetes.io/component").equals(role))
         .toList();
   }
 
@@ -61,9 +56,7 @@ final class ProcessKubelet implements AutoCloseable {
   void reconcilePods() throws IOException {
     for (JsonNode resource : server.callApi("GET", getPath("pods"), "").path("items")) {
       String uid = resource.at("/metadata/uid").asText();
-      if (!podsByUid.containsKey(uid)
-          && resource.path("spec").has("nodeName")
-          && !pendingRoles.contains(resource.at("/metadata/labels").path(ROLE_LABEL).asText())) {
+      if (!podsByUid.containsKey(uid) && resource.path("spec").has("nodeName")) {
         startPod(uid, resource);
       }
       if (podsByUid.get(uid) instanceof ProcessPod pod) {

@@ -101,6 +101,17 @@ final class EndedJobsTest {
     assertThat(cluster.submitJob("job")).isEqualTo(readJob("job").record().getRegionId());
   }
 
+  /** A command on the archived job uses its id, and would act on the job with that name. */
+  @Test
+  void refusesANameThatIsTheIdOfAnArchivedJob() {
+    String jobId = cluster.submitJob("job");
+    cancelJob(jobId);
+    archiveJob(jobId);
+
+    assertThat(catchThrowable(() -> cluster.submitJob(jobId)))
+        .hasMessageContaining("is the id of another job");
+  }
+
   @Test
   void ignoresADelayedVersionOfAnArchivedJob() throws IOException {
     String jobId = cluster.submitJob("job");

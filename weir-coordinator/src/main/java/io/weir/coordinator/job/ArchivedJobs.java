@@ -2,6 +2,7 @@ package io.weir.coordinator.job;
 
 import io.weir.coordinator.period.LeadershipPeriod;
 import io.weir.coordinator.region.RegionSupervisor;
+import io.weir.coordinator.state.JobArchive;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
@@ -42,6 +43,19 @@ public final class ArchivedJobs {
 
   public CompletableFuture<Optional<JobSupervisor>> readJob(String jobId) {
     return loadJob(() -> store.getArchive().readJob(jobId));
+  }
+
+  /** Continues {@link JobTable#checkName} for the archived jobs. */
+  public CompletableFuture<?> checkName(String name) {
+    return !JobArchive.isJobId(name)
+        ? CompletableFuture.completedFuture(null)
+        : readJob(name)
+            .thenAccept(
+                job -> {
+                  if (job.isPresent()) {
+                    throw JobTable.createIdRefusal(name);
+                  }
+                });
   }
 
   /** Stops a worker that has missed the end of its job, and deletes what it has written since. */

@@ -85,9 +85,13 @@ public final class JobTable {
   public void checkName(String name) {
     checkUsable(name);
     if (jobsById.containsKey(name)) {
-      throw new RefusalException(
-          "job name=" + name + " is the id of another job: choose another name");
+      throw createIdRefusal(name);
     }
+  }
+
+  static RefusalException createIdRefusal(String name) {
+    return new RefusalException(
+        "job name=" + name + " is the id of another job: choose another name");
   }
 
   /** Returns the sequence of a new job named {@code name}, whose id is not another job's name. */

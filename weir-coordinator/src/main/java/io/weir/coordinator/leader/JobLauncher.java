@@ -282,7 +282,10 @@ final class JobLauncher {
       throw new RefusalException(
           "a job named " + name + " exists: cancel it, or choose another name");
     }
-    return submission.get().whenCompleteAsync((_, _) -> reservedNames.remove(name), period);
+    return archivedJobs
+        .checkName(name)
+        .thenCompose(_ -> submission.get())
+        .whenCompleteAsync((_, _) -> reservedNames.remove(name), period);
   }
 
   private CompletableFuture<PlannedRegions> planJob(JobSpec request, RegionPlans previous) {

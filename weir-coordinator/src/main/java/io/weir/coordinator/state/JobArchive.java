@@ -36,6 +36,11 @@ public final class JobArchive {
     return RecordStore.encodeRegions(regions).length;
   }
 
+  /** Returns false if no job can have {@code text} as its id. */
+  public static boolean isJobId(String text) {
+    return JOB_ID.matcher(text).matches();
+  }
+
   /** Returns the job with this id, or else the latest one with this name. */
   public List<RegionRecord> findJob(String nameOrId) throws IOException {
     List<RegionRecord> identified = readJob(nameOrId);

@@ -34,6 +34,7 @@ public final class HeapLimitJob implements Job {
     LATEST_ITEM,
     CALLS,
     JOIN,
+    FOLLOWED_JOIN,
     DELAYED_BROADCAST,
     FOLLOWED_FILES,
     TABLE
@@ -58,7 +59,11 @@ public final class HeapLimitJob implements Job {
     Shape shape = Shape.valueOf(parameters.getString("shape"));
     graph.setCheckpointInterval(Duration.ofSeconds(5));
     DataStream<Item> items =
-        readRows(graph, directory, "input", shape == Shape.FOLLOWED_FILES)
+        readRows(
+                graph,
+                directory,
+                "input",
+                shape == Shape.FOLLOWED_FILES || shape == Shape.FOLLOWED_JOIN)
             .flatMap(
                 Item.class,
                 (row, output) -> {
@@ -80,7 +85,9 @@ public final class HeapLimitJob implements Job {
             FileSink.of(
                     directory.resolve("output"),
                     FileFormat.ofJsonLines(Item.class, JsonNaming.UNCHANGED))
-                .withShards(shape == Shape.JOIN ? 16 : 2, item -> Integer.toString(item.key())));
+                .withShards(
+                    shape == Shape.JOIN || shape == Shape.FOLLOWED_JOIN ? 16 : 2,
+                    item -> Integer.toString(item.key())));
   }
 
   private static DataStream<Item> addOperators(
@@ -131,7 +138,7 @@ public final class HeapLimitJob implements Job {
                       Item.class,
                       (item, _) -> CompletableFuture.completedFuture(item),
                       AsyncOptions.of(100, Duration.ofSeconds(5))));
-      case JOIN -> joinVersions(graph, directory, items);
+      case JOIN, FOLLOWED_JOIN -> joinVersions(graph, directory, items);
       case DELAYED_BROADCAST ->
           dropItems(
               joinVersions(

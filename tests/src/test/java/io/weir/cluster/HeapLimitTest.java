@@ -7,13 +7,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.weir.cli.cluster.LocalCluster;
 import io.weir.cluster.HeapLimitJob.Row;
 import io.weir.cluster.HeapLimitJob.Shape;
-import io.weir.testing.ExpectedFailure;
 import io.weir.testing.server.PostgresServer;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,16 +99,32 @@ final class HeapLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      value = "partition-frontiers-end-workers",
-      message = EXHAUSTED_HEAP,
-      timingDependent = true)
   void survivesManyPartitionsBehindAWideJoin() throws Exception {
     for (int file = 0; file < 4096; file++) {
       writeRows("input/" + file + ".csv", 5, index -> new Row(index, 0, 1, 10, 0));
     }
     writeRows("versions/0.csv", 1, _ -> new Row(0, 0, 0, 0, 0));
-    runJob(Shape.JOIN, "512m", " --parallelism 128");
+    assertThat(runJob(Shape.JOIN, "512m", " --parallelism 128").path("refusal").asText())
+        .contains("offsets of the input partitions");
+  }
+
+  @Test
+  void survivesPartitionsThatAreAddedBehindAWideJoin() throws Exception {
+    writeRows("input/0.csv", 1, _ -> new Row(0, 0, 0, 1, 0));
+    writeRows("versions/0.csv", 1, _ -> new Row(0, 0, 0, 0, 0));
+    JsonNode status =
+        runJob(
+            Shape.FOLLOWED_JOIN,
+            "512m",
+            " --parallelism 128",
+            () -> {
+              for (int file = 1; file < 4096; file++) {
+                writeRows("input/%04d.csv".formatted(file), 1, _ -> new Row(0, 0, 0, 1, 0));
+              }
+              return null;
+            });
+    assertThat(status.path("errors").findValuesAsText("message"))
+        .anyMatch(message -> message.contains("with an offset for each of partitionCount="));
   }
 
   @Test
@@ -131,6 +147,12 @@ final class HeapLimitTest {
 
   /** Returns the job's status once it has ended or failed, or after {@link #OBSERVATION_TIME}. */
   private JsonNode runJob(Shape shape, String workerMemory, String options) throws Exception {
+    return runJob(shape, workerMemory, options, () -> null);
+  }
+
+  private JsonNode runJob(
+      Shape shape, String workerMemory, String options, Callable<?> afterSubmission)
+      throws Exception {
     try (var cluster = new TestCluster(directory, false)) {
       cluster
           .runWeir(
@@ -154,6 +176,9 @@ final class HeapLimitTest {
             String refusal = command.awaitResult().output();
             assertThat(refusal).contains("memory");
             return JsonNodeFactory.instance.objectNode().put("refusal", refusal);
+          }
+          if (isSubmitted && endNanos == Long.MAX_VALUE) {
+            afterSubmission.call();
           }
           if (isSubmitted) {
             endNanos = Math.min(endNanos, System.nanoTime() + OBSERVATION_TIME.toNanos());

@@ -2,6 +2,7 @@ package io.weir.coordinator.placement;
 
 import io.weir.coordinator.state.RefusalException;
 import io.weir.protocol.job.JobPlan;
+import io.weir.protocol.job.PlannedJob;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +28,19 @@ public final class HeapEstimate {
   }
 
   /** Refuses a plan that has grown, and whose idle tasks would fill half of the workers' heap. */
-  public static void checkPlan(JobPlan plan, @Nullable JobPlan previousPlan, long totalHeapBytes) {
-    long idleBytes = estimateIdleBytes(plan);
+  public static void checkPlan(
+      PlannedJob job, @Nullable JobPlan previousPlan, long totalHeapBytes) {
+    JobPlan plan = job.plan();
+    long idleBytes = estimateIdleBytes(plan) + job.frontierBytes();
     if (idleBytes > totalHeapBytes / 2
-        && (previousPlan == null || idleBytes > estimateIdleBytes(previousPlan))) {
+        && (previousPlan == null || estimateIdleBytes(plan) > estimateIdleBytes(previousPlan))) {
       throw new RefusalException(
-          "taskCount=%d and channelCount=%d need %d MiB of heap without any record, and the available workers have %d MiB for that: lower the parallelism, or add workers or memory"
+          "taskCount=%d and channelCount=%d need %d MiB of heap without any record, of which %d MiB are each channel's offsets of the input partitions, and the available workers have %d MiB for that: lower the parallelism, or add workers or memory"
               .formatted(
                   countTasks(plan),
                   countChannels(plan),
                   idleBytes >> 20,
+                  job.frontierBytes() >> 20,
                   totalHeapBytes / 2 >> 20));
     }
   }

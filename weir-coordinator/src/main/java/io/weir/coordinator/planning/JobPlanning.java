@@ -197,7 +197,7 @@ public final class JobPlanning {
         .thenApply(
             planned -> {
               Placer.checkTransports(planned.plan(), workerTable.listAvailableAddresses());
-              HeapEstimate.checkPlan(planned.plan(), previousPlan, totalHeapBytes);
+              HeapEstimate.checkPlan(planned, previousPlan, totalHeapBytes);
               return planned;
             });
   }

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param declaredRegionNames the job's regions other than the main one
  * @param serverIds by address, the ids of the servers of the region's connectors and logs
  * @param notices sentences for the user about what the request skips, repeats or withholds
+ * @param frontierBytes the heap on all workers for the offsets that input channels keep
  */
 public record PlannedJob(
     String jobId,
@@ -17,7 +18,18 @@ public record PlannedJob(
     List<String> readParameterNames,
     List<String> declaredRegionNames,
     Map<String, String> serverIds,
-    List<String> notices) {
+    List<String> notices,
+    long frontierBytes) {
+  public PlannedJob(
+      String jobId,
+      JobPlan plan,
+      List<String> readParameterNames,
+      List<String> declaredRegionNames,
+      Map<String, String> serverIds,
+      List<String> notices) {
+    this(jobId, plan, readParameterNames, declaredRegionNames, serverIds, notices, 0);
+  }
+
   public PlannedJob(
       String jobId,
       JobPlan plan,
@@ -41,6 +53,17 @@ public record PlannedJob(
 
   public PlannedJob withNotices(List<String> replacement) {
     return new PlannedJob(
-        jobId, plan, readParameterNames, declaredRegionNames, serverIds, replacement);
+        jobId,
+        plan,
+        readParameterNames,
+        declaredRegionNames,
+        serverIds,
+        replacement,
+        frontierBytes);
+  }
+
+  public PlannedJob withFrontierBytes(long byteCount) {
+    return new PlannedJob(
+        jobId, plan, readParameterNames, declaredRegionNames, serverIds, notices, byteCount);
   }
 }

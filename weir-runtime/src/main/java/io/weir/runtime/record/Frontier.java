@@ -90,6 +90,10 @@ public final class Frontier {
     return offsets.isEmpty();
   }
 
+  public int getOffsetCount() {
+    return offsets.size();
+  }
+
   public long getOffset(int origin, long defaultOffset) {
     return offsets.getOrDefault(origin, defaultOffset);
   }

@@ -10,6 +10,7 @@ import io.weir.runtime.channel.InputChannel;
 import io.weir.runtime.channel.RecordingBudget;
 import io.weir.runtime.operator.Operator;
 import io.weir.runtime.pacing.EdgeDemand;
+import io.weir.runtime.plan.FrontierMemory;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.plan.StreamProperties;
 import io.weir.runtime.record.ClockMark;
@@ -50,7 +51,13 @@ final class InputGate {
   private record Edge(
       int index, int port, StreamProperties properties, List<InputChannel> channels) {}
 
-  private record ReadyChannel(int port, InputChannel channel) {}
+  private record ReadyChannel(Edge edge, InputChannel channel) {
+    int port() {
+      return edge.port();
+    }
+  }
+
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   private final Map<Integer, Edge> edges = new TreeMap<>();
   private final List<InputChannel> channels = new ArrayList<>();
@@ -67,6 +74,10 @@ final class InputGate {
   private final @Nullable StoredWatermarks watermarks;
   private final StoredInputRate restoredRate;
   private final int codeHash;
+
+  /** The tasks of this vertex on this worker. */
+  private final long localTaskCount;
+
   private int markerCount;
 
   InputGate(TaskSetup setup) {
@@ -102,6 +113,10 @@ final class InputGate {
     }
     watermarks = StoredWatermarks.restoreWatermarks(setup);
     recordingBudget = new RecordingBudget(setup.channelMemoryBytes());
+    List<Integer> workerIndexes =
+        setup.context().deployment().placement().workerIndexes().get(setup.vertexIndex());
+    localTaskCount =
+        Collections.frequency(workerIndexes, workerIndexes.get(setup.context().getTaskIndex()));
     cursor = new RecordCursor(setup.context().record());
     for (int index : edgeIndexes) {
       List<InputChannel> edgeChannels =
@@ -140,7 +155,7 @@ final class InputGate {
       for (InputChannel channel : edge.channels()) {
         channel.openChannel();
         if (channel.hasFrames()) {
-          readyChannels.add(new ReadyChannel(edge.port(), channel));
+          readyChannels.add(new ReadyChannel(edge, channel));
         }
       }
     }
@@ -155,7 +170,7 @@ final class InputGate {
       return;
     }
     if (!channel.hasFrames()) {
-      readyChannels.add(new ReadyChannel(edge.port(), channel));
+      readyChannels.add(new ReadyChannel(edge, channel));
     }
     channel.acceptFrame(frame);
   }
@@ -202,6 +217,10 @@ final class InputGate {
         readyChannels.addFirst(ready);
         return Outcome.CONSUMED_INPUT;
       }
+      FrontierMemory.checkFrontier(
+          channel.getFrontier().getOffsetCount(),
+          localTaskCount * ready.edge().channels().size(),
+          HEAP_BYTES);
       if (channel.equals(slowestChannel)) {
         slowestChannel = null;
       }

@@ -25,6 +25,7 @@ import io.weir.protocol.net.TransportScope;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.checkpoint.CheckpointRoot;
 import io.weir.runtime.plan.ConnectionCheck;
+import io.weir.runtime.plan.FrontierMemory;
 import io.weir.runtime.plan.GraphChecks;
 import io.weir.runtime.plan.KeyComparison;
 import io.weir.runtime.plan.PhysicalGraph;
@@ -155,11 +156,12 @@ public final class WorkerRuntime implements JobHost {
                   .map(RegionDeclaration::name)
                   .toList();
           return new PlannedJob(
-              job.id(),
-              plan,
-              parameters.listReadNames(),
-              regionNames,
-              ConnectionCheck.fetchServerIds(graph, job, services.logTransports()));
+                  job.id(),
+                  plan,
+                  parameters.listReadNames(),
+                  regionNames,
+                  ConnectionCheck.fetchServerIds(graph, job, services.logTransports()))
+              .withFrontierBytes(FrontierMemory.estimateBytes(graph, plan));
         });
   }
 

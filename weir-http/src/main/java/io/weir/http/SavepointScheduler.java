@@ -154,10 +154,8 @@ final class SavepointScheduler {
   /** Only a success deletes complete savepoints. */
   private void writeSavepoint(SavepointSeries series, Status next, int retainedCount, long term)
       throws IOException {
-    series.writeMarker(next.epochMillis);
+    ScheduleLocation.startSavepoint(series, next.epochMillis);
     try {
-      // The marker may have gone to a mount point.
-      ScheduleLocation.verifyLocation(series.store(), List.of(next.jobId));
       control.createScheduledSavepoint(next.jobId, Objects.requireNonNull(next.location));
     } catch (RuntimeException exception) {
       try {

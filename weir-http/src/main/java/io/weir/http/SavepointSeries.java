@@ -91,13 +91,14 @@ record SavepointSeries(ObjectStore store, String jobId) {
     int completeCount = 0;
     for (var entry : savepoints.headMap(startMillis, false).descendingMap().entrySet()) {
       if (!entry.getValue() || ++completeCount > retainedCount) {
-        deleteSavepoint(formatPath(entry.getKey()) + "/");
+        deleteSavepoint(entry.getKey());
       }
     }
   }
 
   /** An interruption leaves nothing that looks complete. */
-  private void deleteSavepoint(String prefix) throws IOException {
+  void deleteSavepoint(long epochMillis) throws IOException {
+    String prefix = formatPath(epochMillis) + "/";
     store.deleteObjects(REQUIRED_NAMES.stream().map(name -> prefix + name).toList());
     store.deleteObjects(store.listObjects(prefix, "").stream().map(ObjectInfo::name).toList());
   }

@@ -3,7 +3,9 @@ package io.weir.http;
 import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectStore;
 import io.weir.coordinator.state.RefusalException;
+import io.weir.protocol.format.FormatVersion;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -36,19 +38,37 @@ final class ScheduleLocation {
 
   /**
    * A complete savepoint of one of {@code jobIds} restores a marker that has expired, or that
-   * release 0.4.0 did not write.
+   * release 0.4.0 did not write. Until the upgrade is finalized, so does an unfinished one, since
+   * the restart of the leader can have ended the job's first.
    */
   static void verifyLocation(ObjectStore store, List<String> jobIds) throws IOException {
     if (hasMarker(store)) {
       return;
     }
     for (String jobId : jobIds) {
-      if (new SavepointSeries(store, jobId).listSavepoints().containsValue(true)) {
+      Collection<Boolean> completions = new SavepointSeries(store, jobId).listSavepoints().values();
+      if (FormatVersion.isActive(5) ? completions.contains(true) : !completions.isEmpty()) {
         writeMarker(store);
         return;
       }
     }
-    throw new RefusalException(
+    throw createRefusal();
+  }
+
+  /**
+   * Starts a savepoint in a location that has passed {@link #verifyLocation}. If that has been
+   * replaced since, it leaves nothing that the next verification would accept.
+   */
+  static void startSavepoint(SavepointSeries series, long epochMillis) throws IOException {
+    series.writeMarker(epochMillis);
+    if (!hasMarker(series.store())) {
+      series.deleteSavepoint(epochMillis);
+      throw createRefusal();
+    }
+  }
+
+  private static RefusalException createRefusal() {
+    return new RefusalException(
         "the savepoint's location lacks object=%s, so it is not the one that was scheduled: mount it on all coordinators, or create that empty object to accept a new volume"
             .formatted(MARKER_NAME));
   }

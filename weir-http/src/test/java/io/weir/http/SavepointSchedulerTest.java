@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.weir.coordinator.savepoint.DependentSavepointException;
 import io.weir.coordinator.state.RefusalException;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.protocol.job.SavepointClaim;
 import java.io.IOException;
@@ -15,7 +16,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +42,11 @@ class SavepointSchedulerTest {
     job.parameters.put(RuntimeParameters.SAVEPOINT_COUNT, "2");
     control.savepointListener = this::writeSavepoint;
     changeLeader();
+  }
+
+  @AfterEach
+  void restoreFormatVersion() {
+    FormatVersion.initializeActive(FormatVersion.getLatest());
   }
 
   @Test
@@ -244,6 +252,40 @@ class SavepointSchedulerTest {
     deleteFile(directory.resolve(ScheduleLocation.MARKER_NAME));
     advanceClock(100);
     assertThat(completedLocations).hasSize(2);
+  }
+
+  /** Release 0.4.0 writes no marker of the location. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void continuesAnUnfinishedFirstSavepointOnlyDuringAnUpgrade(int formatVersion) {
+    FormatVersion.initializeActive(formatVersion);
+    deleteFile(directory.resolve(ScheduleLocation.MARKER_NAME));
+    createFile(directory.resolve("sample-1/scheduled-20270115T075959.000Z/scheduled"));
+    advanceClock(1);
+    assertThat(completedLocations).hasSize(formatVersion == 4 ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void acceptsNoMountPointThatReplacesItsLocationDuringATry(
+      int formatVersion, @TempDir Path detached) {
+    FormatVersion.initializeActive(formatVersion);
+    Path volume = detached.resolve("volume");
+    var clockReadCount = new AtomicInteger();
+    scheduler =
+        new SavepointScheduler(
+            control,
+            () -> {
+              // The second read lies between the listing and the first write of a try.
+              if (clockReadCount.incrementAndGet() == 2) {
+                replaceDirectory(directory, volume, true);
+              }
+              return epochMillis;
+            },
+            Runnable::run);
+    advanceClock(200);
+    assertThat(completedLocations).isEmpty();
+    assertThat(scheduler.listStatuses().getFirst().error()).contains("lacks object=");
   }
 
   @Test

@@ -13,8 +13,14 @@ public final class LargeValueBudget {
   /** A smaller value needs no reservation. */
   private static final int MIN_VALUE_BYTES = 256 << 10;
 
-  /** An action holds about three copies of a value, and its producer holds further ones. */
-  private static final int HEAP_BYTES_PER_BUDGET_BYTE = 8;
+  /** An action holds up to five copies of a value, and its producer holds further ones. */
+  private static final int MAX_COPY_COUNT = 7;
+
+  /** Leaves the collector some room beside those copies. */
+  private static final int HEAP_BYTES_PER_BUDGET_BYTE = MAX_COPY_COUNT + 1;
+
+  /** That of the JVM and the libraries, which is half of the smallest heap. */
+  private static final long FIXED_HEAP_BYTES = 16 << 20;
 
   private static final ThreadLocal<Reservation> RESERVATION =
       ThreadLocal.withInitial(Reservation::new);
@@ -29,8 +35,18 @@ public final class LargeValueBudget {
   private final Semaphore freeBytes;
 
   public LargeValueBudget(long heapBytes) {
-    maxBytes = Math.clamp(heapBytes / HEAP_BYTES_PER_BUDGET_BYTE, 1, Integer.MAX_VALUE);
+    maxBytes = computeMaxBytes(heapBytes);
     freeBytes = new Semaphore(maxBytes, true);
+  }
+
+  /** Returns the size of the budget, which is also that of the largest record. */
+  public static int computeMaxBytes(long heapBytes) {
+    return Math.clamp(
+        Math.min(
+            heapBytes / HEAP_BYTES_PER_BUDGET_BYTE,
+            (heapBytes - FIXED_HEAP_BYTES) / MAX_COPY_COUNT),
+        1,
+        Integer.MAX_VALUE);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.weir.runtime.edge;
 
 import io.weir.api.io.ByteWriter;
+import io.weir.runtime.channel.LargeValueBudget;
 import java.util.function.IntConsumer;
 
 /** Refuses a record that is too large for an edge, before its encoding is allocated. */
@@ -8,10 +9,7 @@ record RecordLimit(String edgeName, boolean carriesVersions, long heapBytes)
     implements IntConsumer {
   private static final int MAX_RECORD_BYTES = 64 * 1024 * 1024;
 
-  /** A consumer holds up to five copies of a record, beside a producer and a publication. */
-  private static final int HEAP_BYTES_PER_RECORD_BYTE = 8;
-
-  /** A join also holds a version's encoding and the frames of the next ones. */
+  /** A join holds a version, its encoding and the frames of the next ones at the same time. */
   private static final int HEAP_BYTES_PER_VERSION_BYTE = 10;
 
   ByteWriter createBuffer() {
@@ -31,10 +29,11 @@ record RecordLimit(String edgeName, boolean carriesVersions, long heapBytes)
           "a version on edge %s makes batchBytes=%d exceed maxVersionBytes=%d, a tenth of the heap: raise --worker-memory, or update the job to emit smaller versions"
               .formatted(edgeName, batchBytes, heapBytes / HEAP_BYTES_PER_VERSION_BYTE));
     }
-    if (batchBytes > heapBytes / HEAP_BYTES_PER_RECORD_BYTE) {
+    int maxRecordBytes = LargeValueBudget.computeMaxBytes(heapBytes);
+    if (!carriesVersions && batchBytes > maxRecordBytes) {
       throw new IllegalArgumentException(
-          "a record on edge %s makes batchBytes=%d exceed maxRecordBytes=%d, an eighth of the heap: raise --worker-memory, or update the job to emit smaller records"
-              .formatted(edgeName, batchBytes, heapBytes / HEAP_BYTES_PER_RECORD_BYTE));
+          "a record on edge %s makes batchBytes=%d exceed maxRecordBytes=%d, which depends on the heap: raise --worker-memory, or update the job to emit smaller records"
+              .formatted(edgeName, batchBytes, maxRecordBytes));
     }
   }
 }

@@ -9,8 +9,9 @@ import org.junit.jupiter.api.Test;
 
 final class RecordLimitTest {
   private static final int MAX_BYTES = 2_000_000;
+  private static final long HEAP_BYTES = (16 << 20) + 7L * MAX_BYTES;
 
-  private final ByteWriter buffer = new RecordLimit("a->b", false, 8L * MAX_BYTES).createBuffer();
+  private final ByteWriter buffer = new RecordLimit("a->b", false, HEAP_BYTES).createBuffer();
 
   @Test
   void refusesARecordBeforeItsAllocation() {

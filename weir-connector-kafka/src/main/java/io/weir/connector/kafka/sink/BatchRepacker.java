@@ -114,6 +114,7 @@ final class BatchRepacker {
   private ByteBuffer finishBatch(BatchWriter writer) {
     var output = new ByteWriter(writer.getSizeBytes() / 2);
     writer.finishBatch(compression, output);
-    return ByteBuffer.wrap(output.getArray()).slice(0, output.getPosition());
+    // The array has the uncompressed size, and a write is limited only in compressed bytes.
+    return ByteBuffer.wrap(output.toByteArray());
   }
 }

@@ -19,6 +19,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class BatchRepackerTest {
@@ -91,6 +92,20 @@ final class BatchRepackerTest {
 
     assertThat(repacker.repackBatches(staged, 2)).hasSize(1);
     assertThat(repacker.repackBatches(staged, 3)).isEqualTo(staged);
+  }
+
+  /** A write is limited in compressed bytes, and all its batches are on the heap together. */
+  @ParameterizedTest
+  @FieldSource("COMPRESSIONS")
+  void retainsOnlyTheCompressedBytes(String compression) throws IOException {
+    var repacker =
+        new BatchRepacker(
+            Compression.of(compression).build(), 1 << 20, BatchRepacker.MAX_UNCOMPRESSED_BYTES);
+    ByteBuffer staged = createBatch("zstd", Collections.nCopies(30, "a".repeat(20_000)));
+
+    assertThat(repacker.repackBatches(Collections.nCopies(10, staged), 1))
+        .hasSizeBetween(2, 9)
+        .allSatisfy(batch -> assertThat(batch.array().length).isEqualTo(batch.remaining()));
   }
 
   private static ByteBuffer createBatch(String compression, List<String> values) {

@@ -125,10 +125,9 @@ public record KeyFingerprint(List<String> keyHashes, List<String> leaves, List<S
     try {
       byte[] bytes = codec.toBytes(function.apply(recordFactory.createRecord()));
       return Integer.toHexString((int) KeyHash.computeHash(bytes, 0, bytes.length));
-    } catch (ReflectiveOperationException
-        | RuntimeException
-        | AssertionError
-        | StackOverflowError _) {
+    } catch (OutOfMemoryError error) {
+      throw error;
+    } catch (Throwable _) {
       // The job's code may refuse values that its real input never has.
       return null;
     }

@@ -15,17 +15,20 @@ import io.weir.api.function.ProcessFunction;
 import io.weir.api.state.ValueSpec;
 import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriverTest.UnreachableSink;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates that change an operator's key function or remove its timer handler. */
@@ -209,6 +212,40 @@ final class FunctionUpdateTest {
     }
   }
 
+  static List<Throwable> listFailures() {
+    return List.of(
+        new Error(),
+        new InternalError(),
+        new NoClassDefFoundError(),
+        new ExceptionInInitializerError(),
+        new IOException());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFailures")
+  void acceptsAKeyFunctionThatThrowsForTheSamples(Throwable failure) {
+    Job job =
+        createCount("count", order -> order.equals(ORDER) ? order.shop() : throwUnchecked(failure));
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      driver.updateJob(job, Map.of());
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("2 1", "2 2");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "key-sample-hangs-planning", message = "the end of the planning")
+  void plansAKeyFunctionThatNeverReturnsForASample() throws InterruptedException {
+    var key = new CompletableFuture<Long>();
+    Job job = createCount("count", order -> order.equals(ORDER) ? order.shop() : key.join());
+    Thread planner = Thread.ofPlatform().start(() -> new JobTestDriver(job, Map.of()).close());
+    boolean ended = planner.join(Duration.ofSeconds(2));
+    key.complete(0L);
+    planner.join();
+    assertThat(ended).as("the end of the planning").isTrue();
+  }
+
   @Test
   @ExpectedFailure(value = "widened-key-component-refused", message = "another key than before")
   void acceptsAWidenedComponentOfAComputedKey() {
@@ -379,6 +416,11 @@ final class FunctionUpdateTest {
                     .filter(city -> !city.equals("All"))
                     .map(String.class, mapper)
                     .keyBy(String.class, keyFunction)));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> long throwUnchecked(Throwable failure) throws T {
+    throw (T) failure;
   }
 
   private static long computeSum(long limit) {

@@ -364,6 +364,11 @@ final class Namespace {
       byte[] array,
       int offset,
       int length) {
+    if (length > ValueMerger.MAX_READ_BYTES) {
+      throw new IllegalStateException(
+          "cannot write a value of table=%s with sizeBytes=%d: it exceeds maxValueBytes=%d, an eighth of the heap up to 1 GiB; raise --worker-memory, or update the job to store smaller values"
+              .formatted(id.table(), length, ValueMerger.MAX_READ_BYTES));
+    }
     UndoLog undoLog = ChangedEntries.containsEntry(address) ? null : openUndoLog();
     if (undoLog != null) {
       undoLog.recordEntry(address, key);

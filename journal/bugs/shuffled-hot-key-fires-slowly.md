@@ -16,3 +16,12 @@ CPU time from the first to the last call for one key, in the test driver with a 
 | 1 million in random order | 401 | 749 | 533 |
 | 4 million in random order | 1,226 | 9,914 | 3,974 |
 | 2 million with 8 timestamps in random order | 926 | 2,447 | 2,409 |
+
+Time of the whole run, with the storing of the records, for one key in random order. The heap was 2.5 GB, on 4 cores of a shared machine. The first two rows preceded a cheaper comparator.
+
+| records | c5f77139, unordered, s | partial sort, s | external sort, s |
+| --- | --- | --- | --- |
+| 4 million | 7.1 | 12.4 | 13.1 |
+| 4 million | 7.9 | 12.8 | 14.8 |
+| 8 million | 13.6 | 31.2 | 21.7 |
+| 8 million | 15.0 | 26.2 | 19.5 |

@@ -9,4 +9,13 @@
 - **Rejected.** Deleting the records loses a job's status, and lets a delayed version run the job again. Keeping them in place leaves a listing of all of them in each election, which must find the jobs that a log has lost.
 - **Test.** `EndedJobsTest`.
 - **Cost.** `job list` omits archived jobs, and the status of one, or of an unknown name, needs the store. Format 5 has one more kind of log entry. JARs and the archived records stay in the store.
-  With 3,000 ended jobs, commits pause for 0.4 s in each of three elections, on 3 cores of a shared machine.
+
+One cluster of c5f77139 with 3,000 ended jobs was upgraded, on 3 cores of a shared machine. Its leader was killed three times in each state.
+
+| state | pause of the commits, s |
+| --- | --- |
+| c5f77139 | 4.8, 4.2, 4.4 |
+| upgraded | 1.2, 1.2, 1.0 |
+| finalized, after 14 s of archiving | 0.4, 0.4, 0.4 |
+
+With 30 ended jobs, both builds pause for 0.4 s.

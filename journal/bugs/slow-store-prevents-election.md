@@ -7,3 +7,4 @@
   An election without a pre-vote writes on both replicas at once, and falls back to pre-votes after 1 s. Longer timeouts were rejected: they delay every failover, and only move the limit.
 - **Test.** `RatisLogTest.electsALeaderWithASlowStore`.
 - **Cost.** No further write, and no change of a format. A replica that restarts with an unused reservation causes one election.
+  After a restart of the leader, a job committed again in 1, 5, 9 and 13 s with writes of 0.3, 0.8, 1.1 and 2.5 s: one run each, on a shared machine. c5f77139 also takes 1 s in the first case.

@@ -11,10 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class BlockReader {
   static final int BLOCK_BYTES = 128 * 1024;
 
+  private static final int MIN_BLOCK_BYTES = 4 * 1024;
+
+  /** The parsed rows and cells of a block are this much larger than its text. */
+  private static final int HEAP_BYTES_PER_BLOCK_BYTE = 16;
+
   /** A writer may be in the middle of a value for this long. */
   private static final long QUOTE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final TextFile file;
+  private final int blockBytes;
   private @Nullable QuoteSearch search;
   private long searchOffset;
 
@@ -29,8 +35,15 @@ final class BlockReader {
   /** Each unclosed quote can cause a search to the end of the file, which takes quadratic time. */
   private long futileSearchBytes;
 
-  BlockReader(TextFile file) {
+  BlockReader(TextFile file, int blockBytes) {
     this.file = file;
+    this.blockBytes = blockBytes;
+  }
+
+  /** Returns a power of two, so that doubling it reaches the size limit of a record. */
+  static int selectBlockBytes(long memoryBytes) {
+    return Integer.highestOneBit(
+        Math.clamp(memoryBytes / HEAP_BYTES_PER_BLOCK_BYTE, MIN_BLOCK_BYTES, BLOCK_BYTES));
   }
 
   /** Returns true if the last call has returned no rows because it has more to search. */
@@ -53,8 +66,8 @@ final class BlockReader {
 
   /** Returns the whole lines of a block from {@code offset}, or one longer line. */
   Block readLines(long offset) throws IOException {
-    Block block = file.readBlock(offset, BLOCK_BYTES);
-    for (int maxLength = BLOCK_BYTES; block.length() == 0 && block.array().length == maxLength; ) {
+    Block block = file.readBlock(offset, blockBytes);
+    for (int maxLength = blockBytes; block.length() == 0 && block.array().length == maxLength; ) {
       if (maxLength >= FileSource.MAX_RECORD_BYTES) {
         throw createSizeError(offset);
       }
@@ -90,7 +103,7 @@ final class BlockReader {
       byte[] array = file.readBytes(offset, (int) completed.getLength());
       return new Block(array, parser.parseBlock(new Block(array, array.length, true), rows), false);
     }
-    futileSearchBytes += Math.max(BLOCK_BYTES, completed.getLength());
+    futileSearchBytes += Math.max(blockBytes, completed.getLength());
     if (futileSearchBytes > CsvRows.MAX_RESCANNED_LENGTH + 2 * file.fetchSize()) {
       throw CsvRows.createRescanError(futileSearchBytes);
     }

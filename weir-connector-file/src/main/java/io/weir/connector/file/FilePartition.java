@@ -49,7 +49,12 @@ final class FilePartition<T extends Record> implements Decoder<T> {
   private boolean interrupted;
 
   FilePartition(
-      int partition, TextFile file, FileFormat<T> format, long startOffset, String logIdentity) {
+      int partition,
+      TextFile file,
+      FileFormat<T> format,
+      long startOffset,
+      String logIdentity,
+      int blockBytes) {
     this.file = file;
     this.format = format;
     this.startOffset = startOffset;
@@ -59,7 +64,7 @@ final class FilePartition<T extends Record> implements Decoder<T> {
     String[] fields = logIdentity.split(" ", -1);
     parserState =
         fields.length > 4 && validator.getFingerprint().length() >= startOffset ? fields[4] : "";
-    blockReader = new BlockReader(file);
+    blockReader = new BlockReader(file, blockBytes);
     record.partition = partition;
     nextBlockOffset = Math.max(0, startOffset);
   }

@@ -39,6 +39,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private final AtomicBoolean wakeUpScheduled = new AtomicBoolean();
   private final RecheckBudget recheckBudget = new RecheckBudget();
   private final RotationDetector rotationDetector = new RotationDetector();
+  private final int blockBytes;
   private final ParserCache parsers;
   private final FollowedFileBudget budget;
   private List<Path> files = List.of();
@@ -50,6 +51,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
 
   FileReader(FileSource<T> source, long memoryBytes, FollowedFileBudget budget, Runnable wakeUp) {
     this.budget = budget;
+    blockBytes = BlockReader.selectBlockBytes(memoryBytes);
     parsers = new ParserCache(memoryBytes / 2);
     this.source = source;
     this.wakeUp = wakeUp;
@@ -195,7 +197,8 @@ final class FileReader<T extends Record> implements SourceReader<T> {
     if (source.following) {
       budget.reserveFiles(this, files.getLast(), files.size(), partitions.size() + 1);
     }
-    var partition = new FilePartition<>(index, file, source.format, startOffset, logIdentity);
+    var partition =
+        new FilePartition<>(index, file, source.format, startOffset, logIdentity, blockBytes);
     partitions.add(partition);
     partitionsByIndex.put(index, partition);
     return partition;

@@ -128,7 +128,8 @@ public final class FileSource<T extends Record> implements Source<T> {
         // A repair may have skipped an open quote before the position.
         startOffset = Math.max(startOffset, nextOffset);
       }
-      return new BlockReader(file).skipRows(parser, Math.min(startOffset, endOffset), endOffset);
+      return new BlockReader(file, BlockReader.BLOCK_BYTES)
+          .skipRows(parser, Math.min(startOffset, endOffset), endOffset);
     } catch (FileSystemException exception) {
       throw exception;
     } catch (IOException _) {
@@ -193,7 +194,8 @@ public final class FileSource<T extends Record> implements Source<T> {
   }
 
   private FilePartition<T> createUnreadPartition(Path file) {
-    return new FilePartition<>(0, new TextFile(file, following), format, 0, "");
+    return new FilePartition<>(
+        0, new TextFile(file, following), format, 0, "", BlockReader.BLOCK_BYTES);
   }
 
   private List<Path> listFiles() throws IOException {

@@ -74,6 +74,22 @@ final class ManyFilesTest {
         .isLessThan(100 * FILE_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, 1_000_000, 10_000_000})
+  void parsesAtMostASixteenthOfItsMemoryAtOnce(int memoryBytes) throws IOException {
+    Files.writeString(getFile(0), HEADER + "1;2\n".repeat(50_000));
+    var source = FileSource.readOnce(directory, FileFormat.ofCsv(Sale.class));
+    var output = new RecordingOutput<Sale>();
+    try (var reader = new FileReader<>(source, memoryBytes, FollowedFileBudget.PROCESS, () -> {})) {
+      reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
+      for (int earlierCount = 0; reader.pollRecords(output); earlierCount = output.entries.size()) {
+        assertThat(4 * (output.entries.size() - earlierCount))
+            .isLessThanOrEqualTo(memoryBytes / 16);
+      }
+    }
+    assertThat(output.entries.size()).isEqualTo(50_000);
+  }
+
   @Test
   void refusesFilesBeyondTheBudgetOfAllReaders() throws IOException {
     for (int index = 0; index < FILE_COUNT; index++) {

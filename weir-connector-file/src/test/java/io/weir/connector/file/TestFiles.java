@@ -7,7 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 final class TestFiles {
-  static final ConnectorContext CONTEXT = new ConnectorContext("job", "job-1", 1, 1, "input", 0);
+  static final ConnectorContext CONTEXT =
+      new ConnectorContext("job", "job-1", 1, 1, "input", 1 << 24);
 
   private TestFiles() {}
 

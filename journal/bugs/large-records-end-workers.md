@@ -6,6 +6,7 @@
   A checkpoint read each spilled blob whole, twice. `OrderedOperator` kept a released record on the heap while its consumer was blocked, and a chunk builder its largest array for ever. Release 0.4.0 ended a `1g` worker with records of 33 MB from a source straight to a sink.
 - **Fix.** A record above 1 MiB has [its own frame and blob](../../docs/internals/memory.md#large-records), and each read of it reserves in `LargeValueBudget`. An edge refuses a record above an eighth of the heap before it allocates the encoding.
 - **Measured.** Eight records through a stateful function, a stateless one, and straight to a keyed and an unkeyed sink, on one worker with 2 threads: all finish with 66 MB on `2g`, and with 41 MB on `1g`. Without the refusal, all ended a `1g` worker with 55 MB.
+- **Failed attempt.** An eighth of the heap was too much at `96m`, where 16 MiB are fixed: records of 1.9 MB ended the worker when two were processed at once. Below about `384m`, the limit and the budget are a seventh of the heap above that. Records of 0.9, 1.4 and 2.2 MB then finished.
 - **Test.** `HeapLimitTest`, `LargeRecordOrderTest`, `RecordLimitTest` and `ChannelRestoreTest.sendsALargeRecordAloneAndInFragments`.
 - **Cost.** In release 0.4.0, a function that only read the length took 41 MB on `1g`, and not 55 MB. A record between those sizes may have passed, and is now refused. The publications of chunks above 3 MiB wait for each other within a job, also across sinks.
 - **Not covered.** The job's own objects. A join at its limit of waiting records keeps the next record of each channel on the heap.

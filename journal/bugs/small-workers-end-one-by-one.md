@@ -36,3 +36,9 @@
 - **Fixed part.** In those dumps, about 40 open spill files of restoring tasks retained their write buffers: 8.1 and 8.7 of 30 MB, outside any budget. `RunFileWriter` now has buffers only while it writes a run. `SpillFileHeapTest` fails without that.
 - **Open.** Two dumps of the run with 37 paused workers had no large share of spill files, and a worker still ended with the fix. No single kind of buffer dominates there. A failover could wait until the available heaps hold the tasks, but `HeapEstimate` knows only a lower bound for idle tasks and a high one for small regions, and a job that would fit must not wait. No test shows this.
 - **Was it the [order of a restored channel](restored-channel-order.md)?** Not shown. The same backlog on 40 workers of `96m` and 4 shared cores gave exact output, no `OutOfMemoryError` and no corrupt frame in 3 runs of c5f77139 and in 2 runs with that fix. One run of each had three killed workers. The main region restarts on busy cores even without a kill, so the failed run could have restored such a channel.
+
+## Many tasks without a failover
+
+- **Measured.** The grid job at parallelism 40 was accepted on 3 workers of `96m`, and ended two of them on a backlog of 3 million readings, in one run without a fault. Each had 36 tasks, 17 of them Kafka sources. Its live heap was 30 MB, of which 14 MB were byte arrays.
+- **Open.** The arrays were not attributed. A likely part is the fetch response of each source task, which has at least one whole batch however small its share is. A budget for the fetches of all tasks has not been tried.
+- **Fixed part.** 40 file readers ended such a worker too, since each parsed a block of 128 KiB. A block is now a sixteenth of the task's memory, and at least 4 KiB. The test is `ManyFilesTest.parsesAtMostASixteenthOfItsMemoryAtOnce`. With that, 40 file readers before a stateful function or a join no longer ended the worker within 30 s.

@@ -37,6 +37,7 @@ public final class HeapLimitJob implements Job {
     FOLLOWED_JOIN,
     DELAYED_BROADCAST,
     FOLLOWED_FILES,
+    UNCONFIRMED_TIMES,
     TABLE
   }
 
@@ -59,11 +60,7 @@ public final class HeapLimitJob implements Job {
     Shape shape = Shape.valueOf(parameters.getString("shape"));
     graph.setCheckpointInterval(Duration.ofSeconds(5));
     DataStream<Item> items =
-        readRows(
-                graph,
-                directory,
-                "input",
-                shape == Shape.FOLLOWED_FILES || shape == Shape.FOLLOWED_JOIN)
+        readInput(graph, directory, shape)
             .flatMap(
                 Item.class,
                 (row, output) -> {
@@ -152,8 +149,21 @@ public final class HeapLimitJob implements Job {
                               .keyBy(Integer.class, Row::key),
                           Item.class,
                           (item, _, output) -> output.emit(item))));
-      case FOLLOWED_FILES, TABLE -> items;
+      case FOLLOWED_FILES, UNCONFIRMED_TIMES, TABLE -> items;
     };
+  }
+
+  private static DataStream<Row> readInput(Graph graph, Path directory, Shape shape) {
+    return shape == Shape.UNCONFIRMED_TIMES
+        ? graph.readFrom(
+            "input",
+            FileSource.followFiles(directory.resolve("input"), FileFormat.ofCsv(Row.class)),
+            EventTime.withBoundedDisorder(Row::time, Duration.ZERO))
+        : readRows(
+            graph,
+            directory,
+            "input",
+            shape == Shape.FOLLOWED_FILES || shape == Shape.FOLLOWED_JOIN);
   }
 
   private static DataStream<Row> readRows(Graph graph, Path directory, String id, boolean follows) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.weir.cli.cluster.LocalCluster;
 import io.weir.cluster.HeapLimitJob.Row;
 import io.weir.cluster.HeapLimitJob.Shape;
+import io.weir.testing.ExpectedFailure;
 import io.weir.testing.server.PostgresServer;
 import io.weir.testing.server.TestPorts;
 import java.io.IOException;
@@ -134,6 +135,18 @@ final class HeapLimitTest {
     }
     assertThat(runJob(Shape.FOLLOWED_FILES, "96m", "").path("refusal").asText())
         .contains("maxFileCount=", "--worker-memory");
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "unconfirmed-first-times-exhaust-heap",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesManyFilesWithOneTimestampEach() throws Exception {
+    for (int file = 0; file < 1000; file++) {
+      writeRows("input/" + file + ".csv", 900, _ -> new Row(1_700_000_000_000L, 0, 0, 0, 0));
+    }
+    runJob(Shape.UNCONFIRMED_TIMES, "96m", "");
   }
 
   @Test

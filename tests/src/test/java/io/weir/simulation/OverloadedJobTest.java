@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.coordinator.leader.Leader;
+import io.weir.simulation.SlowFunctionScenario.InputOrder;
 import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class OverloadedJobTest {
   private static final int CALL_MILLIS = 100;
 
+  /** A reorder buffer takes the smallest windows in each of the checkpoints until its release. */
+  private static final int ORDERED_CALL_MILLIS = 25;
+
   /** After this time, a stop or a savepoint takes a checkpoint with records in its channels. */
   private static final int MAX_OPERATION_MILLIS = 20_000;
 
@@ -26,9 +30,24 @@ final class OverloadedJobTest {
 
   @SeededTest(seedCount = 4)
   void savesUpdatesRescalesAndStopsAJobWithABacklog(long seed) {
+    operateJobWithABacklog(seed, InputOrder.NONE, CALL_MILLIS);
+  }
+
+  @SeededTest(seedCount = 4)
+  void operatesAJobWhoseSlowFunctionAwaitsOffsets(long seed) {
+    operateJobWithABacklog(seed, InputOrder.OFFSETS, ORDERED_CALL_MILLIS);
+  }
+
+  @SeededTest(seedCount = 4)
+  void operatesAJobWhoseSlowFunctionAwaitsStamps(long seed) {
+    operateJobWithABacklog(seed, InputOrder.STAMPS, ORDERED_CALL_MILLIS);
+  }
+
+  private void operateJobWithABacklog(long seed, InputOrder inputOrder, int callMillis) {
     var scenario = new SlowFunctionScenario(seed, directory, 1);
-    scenario.callMillis = CALL_MILLIS;
-    scenario.appendReadings(3000);
+    scenario.inputOrder = inputOrder;
+    scenario.callMillis = callMillis;
+    scenario.appendReadings(300_000 / callMillis);
     scenario.submitJob();
     startOverload(scenario);
 
@@ -94,7 +113,7 @@ final class OverloadedJobTest {
   }
 
   private static void startOverload(SlowFunctionScenario scenario) {
-    scenario.appendReadingsContinuously(10 * SlowFunctionScenario.PARALLELISM, CALL_MILLIS);
+    scenario.appendReadingsContinuously(10 * SlowFunctionScenario.PARALLELISM, scenario.callMillis);
   }
 
   private static <T> void checkOperation(

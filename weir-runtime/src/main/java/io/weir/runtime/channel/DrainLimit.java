@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * nothing: a task is only as fast as its consumers, which it learns once their channels are full.
  * See journal/drain-limit.md.
  */
-final class DrainLimit {
+public final class DrainLimit {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int channelCount;
@@ -19,13 +19,13 @@ final class DrainLimit {
   private long periodNanos;
   private boolean hasRate;
 
-  DrainLimit(int channelCount) {
+  public DrainLimit(int channelCount) {
     this.channelCount = channelCount;
     total = new Counter();
   }
 
   /** Returns true if that ends a period, which is when a limit can fall. */
-  boolean addActiveTime(long nanos) {
+  public boolean addActiveTime(long nanos) {
     periodNanos += nanos;
     if (periodNanos < PERIOD_NANOS) {
       return false;
@@ -40,17 +40,22 @@ final class DrainLimit {
   }
 
   /** Returns the task's rate in the last complete period, or -1 before the first. */
-  long getBytesPerSecond() {
+  public long getBytesPerSecond() {
     return hasRate ? total.previousBytes : -1;
   }
 
   /** Returns the limit of all channels together. */
-  long getTotalBytes() {
+  public long getTotalBytes() {
     return total.getRecentBytes();
   }
 
+  /** Counts input that belongs to no channel. */
+  public void addBytes(int byteCount) {
+    total.currentBytes += byteCount;
+  }
+
   /** Takes a predecessor's {@link #getTotalBytes}, which applies until the first period ends. */
-  void restoreTotalBytes(long byteCount) {
+  public void restoreTotalBytes(long byteCount) {
     total.previousBytes = byteCount;
   }
 

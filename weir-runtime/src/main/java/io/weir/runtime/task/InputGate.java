@@ -201,7 +201,10 @@ final class InputGate {
       if (!operator.acceptsInput(ready.port())
           || !operator.acceptsChannel(channel.getFrontier())
           || !channel.openRecords(cursor)
-          || (limit != null && ready.port() == 0 && !limit.acceptsRecords() && cursor.hasNext())) {
+          || (limit != null && ready.port() == 0 && !limit.acceptsRecords() && cursor.hasNext())
+          || (cursor.hasNext()
+              && !channel.hasMarker()
+              && operator.exceedsDrainLimit(channel.getFrontier()))) {
         requeueChannel(ready);
         continue;
       }
@@ -303,7 +306,12 @@ final class InputGate {
     window.closeReserve();
   }
 
-  void addActiveTime(long nanos) {
+  long getDrainLimitBytes() {
+    return window.getDrainLimitBytes();
+  }
+
+  void addActiveTime(long nanos, Operator operator) {
+    window.capDrainLimit(operator.getDrainLimitBytes());
     if (window.addActiveTime(nanos)) {
       channels.forEach(InputChannel::revokeExcessCredit);
     }

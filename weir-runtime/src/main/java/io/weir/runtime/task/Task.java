@@ -274,6 +274,7 @@ public final class Task {
   private void attachOperator() {
     store = chain.store;
     inputOperator = chain.operators.getLast();
+    inputOperator.restoreDrainLimit(gate.getDrainLimitBytes());
     if (store != null) {
       store.setReadListener(setup.context().wakeUp());
     }
@@ -382,7 +383,8 @@ public final class Task {
     busyNanos += sliceEndNanos - sliceStartNanos;
     backpressuredNanos += backpressured ? idleNanos : 0;
     // Background work, and a blocked output that leaves no input waiting, do not slow the input.
-    gate.addActiveTime(backgroundStartNanos - sliceStartNanos + (inputWaited ? idleNanos : 0));
+    gate.addActiveTime(
+        backgroundStartNanos - sliceStartNanos + (inputWaited ? idleNanos : 0), inputOperator);
     backpressured = signals.isBlocked();
     inputWaited = gate.hasFrames() && (backpressured || inputOperator.awaitsService());
   }

@@ -9,4 +9,5 @@
 - **Failed attempt.** Limiting a listing only by its own size admitted 40,000 files on `256m`. The readers refused them, and the worker still ended in one of two runs. The limit is now what one worker can follow, however many there are.
 - **Test.** `ManyFilesTest` and `HeapLimitTest`.
 - **Cost.** One more read of 4 KiB for each block. A file whose parser was released reads its first block again.
+  On a shared machine, 1.25 million rows in 20 files took 7.6 and 7.8 s including the set-up, against 8.5 and 7.9 s in release 0.4.0.
 - **Not covered.** The files of `readOnce` are limited only by their count.

@@ -9,4 +9,12 @@
 - **Failed attempt.** An eighth of the heap was too much at `96m`, where 16 MiB are fixed: records of 1.9 MB ended the worker when two were processed at once. Below about `384m`, the limit and the budget are a seventh of the heap above that. Records of 0.9, 1.4 and 2.2 MB then finished.
 - **Test.** `HeapLimitTest`, `LargeRecordOrderTest`, `RecordLimitTest` and `ChannelRestoreTest.sendsALargeRecordAloneAndInFragments`.
 - **Cost.** In release 0.4.0, a function that only read the length took 41 MB on `1g`, and not 55 MB. A record between those sizes may have passed, and is now refused. The publications of chunks above 3 MiB wait for each other within a job, also across sinks.
+  Seconds for a job with a stateful function on a `2g` worker, in three alternating runs on four reserved cores of a shared machine:
+
+  | records | release 0.4.0 | with the fix |
+  | --- | --- | --- |
+  | 3 million of 100 bytes | 7.3, 7.6, 7.0 | 6.7, 7.2, 7.6 |
+  | 200 of 500 kB | 0.6, 0.6, 0.5 | 0.8, 0.8, 0.6 |
+  | 40 of 4 MB | 1.6, 2.1, 1.8 | 1.6, 1.6, 1.6 |
+
 - **Not covered.** The job's own objects. A join at its limit of waiting records keeps the next record of each channel on the heap.

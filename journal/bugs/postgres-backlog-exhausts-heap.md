@@ -6,3 +6,4 @@
 - **Fix.** A request has at most an eighth of the task's memory. The rows of a larger chunk are parsed as they are sent, in several requests of one transaction.
 - **Test.** `LargeChunkTest` and `HeapLimitTest`.
 - **Cost.** Below 4 MiB of task memory, a backlog takes more requests. A worker that is paused between two of them holds its shard's lock for up to 30 s.
+  With `2g` on a shared machine, a million rows took 10.8 to 11.3 s including the set-up, against 11.5 to 12.2 s in release 0.4.0, in three alternating runs.

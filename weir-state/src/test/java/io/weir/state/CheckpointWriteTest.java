@@ -22,8 +22,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -109,6 +111,42 @@ final class CheckpointWriteTest {
 
     assertThat(readBlobs(1)).containsExactly("first", "second");
     assertThat(requestCount).hasValue(2 * countPerRequest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void readsAdjacentSmallBlobsTogetherInAnyInterleaving(int seed) throws IOException {
+    var random = new Random(seed);
+    JobStorage storage = openStorage();
+    var texts = new ArrayList<String>();
+    for (int index = 0; index < 2000; index++) {
+      texts.add(index + "-" + "x".repeat(random.nextInt(400)));
+    }
+    Blob[] written = texts.stream().map(text -> createBlob(storage, text)).toArray(Blob[]::new);
+    storage.writeCheckpoint(1, 0, createSnapshots(0, written));
+    String name = StoreLayout.getCheckpointObject(JOB_ID, 1, 0);
+    var requestCount = new AtomicInteger();
+    requestListener = requestCount::incrementAndGet;
+    byte[] content = store.readObject(name).clone();
+    int countPerRequest = requestCount.get();
+    int damagedIndex = 1000 + random.nextInt(1000);
+    content[new String(content, StandardCharsets.ISO_8859_1).indexOf(texts.get(damagedIndex))]++;
+    store.deleteObjects(List.of(name));
+    store.putObject(name, ObjectContent.wrapBytes(content));
+    List<Blob> blobs = openStorage(16 << 20).readCheckpoint(1, 0).getFirst().blobs();
+    requestCount.set(0);
+
+    int channelCount = 1 << seed;
+    int frameCount = texts.size() / channelCount;
+    for (int step = 0; step < texts.size(); step++) {
+      int index = step % channelCount * frameCount + step / channelCount;
+      if (index == damagedIndex) {
+        assertThatThrownBy(blobs.get(index)::readBytes).hasMessageContaining("checksum");
+      } else {
+        assertThat(blobs.get(index).readBytes()).asString().isEqualTo(texts.get(index));
+      }
+    }
+    assertThat(requestCount.get() / countPerRequest).isLessThan(texts.size() / 20);
   }
 
   @Test
@@ -227,8 +265,12 @@ final class CheckpointWriteTest {
   }
 
   private JobStorage openStorage() throws IOException {
+    return openStorage(1 << 20);
+  }
+
+  private JobStorage openStorage(long memoryBytes) throws IOException {
     return new StateBackend(
-            store, Files.createTempDirectory(directory, null), 1 << 20, new ManualScheduler())
+            store, Files.createTempDirectory(directory, null), memoryBytes, new ManualScheduler())
         .openJob(JOB_ID);
   }
 

@@ -19,6 +19,10 @@ public final class LruCache<K, V> {
     this.sizeFunction = sizeFunction;
   }
 
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   public synchronized @Nullable V getValue(K key) {
     return values.get(key);
   }

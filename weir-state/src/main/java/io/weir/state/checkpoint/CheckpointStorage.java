@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A job's checkpoint objects and keyed stores on one worker. */
 public final class CheckpointStorage implements JobStorage {
@@ -44,6 +45,7 @@ public final class CheckpointStorage implements JobStorage {
   private final ThrottledStore taskStore;
   private final StateResources resources;
   private final SpillFiles spillFiles;
+  private final BlobReadAhead blobReadAhead;
   private final Collection<LogTransportProvider> logProviders;
 
   /** A collection holds a hash of every state file, and can outlast several attempts. */
@@ -72,6 +74,7 @@ public final class CheckpointStorage implements JobStorage {
             caches.deltaExecutor,
             bytes -> new StoredBlob(this, bytes, true),
             new AtomicInteger());
+    this.blobReadAhead = new BlobReadAhead(taskStore, jobId, caches.blobs);
     this.spillFiles = new SpillFiles(caches.disk, spillReserve);
   }
 
@@ -175,14 +178,13 @@ public final class CheckpointStorage implements JobStorage {
             taskStore,
             StoreLayout.getCheckpointObject(jobId, checkpointId, objectIndex),
             objectIndex < MAX_PREFETCHED_OBJECT_COUNT ? MAX_PREFETCHED_BYTES : 0);
-    Function<BlobLocation, Blob> opener =
-        location ->
-            new StoredBlob(
-                this,
-                location,
-                location.checkpointId() == checkpointId && location.objectIndex() == objectIndex
-                    ? tail.findBlob(location)
-                    : null);
+    Function<List<BlobLocation>, Blob> opener =
+        locations -> {
+          BlobLocation first = locations.getFirst();
+          boolean isInObject =
+              first.checkpointId() == checkpointId && first.objectIndex() == objectIndex;
+          return new StoredBlob(this, locations, isInObject ? tail.findBlob(first) : null);
+        };
     return tail.index().tasks().stream()
         .map(
             task -> {
@@ -191,13 +193,16 @@ public final class CheckpointStorage implements JobStorage {
                   task.vertexIndex(),
                   task.taskIndex(),
                   task.metadata(),
-                  task.blobs().stream().map(opener).toList(),
+                  IntStream.range(0, task.blobs().size())
+                      .mapToObj(
+                          index -> opener.apply(task.blobs().subList(index, task.blobs().size())))
+                      .toList(),
                   keyed == null
                       ? null
                       : new KeyedSnapshot(
                           keyed.range(),
-                          opener.apply(keyed.manifest()),
-                          keyed.deltas().stream().map(opener).toList(),
+                          opener.apply(List.of(keyed.manifest())),
+                          keyed.deltas().stream().map(List::of).map(opener).toList(),
                           keyed.pendingFiles()));
             })
         .toList();
@@ -261,8 +266,9 @@ public final class CheckpointStorage implements JobStorage {
                 && !referenced.containsName(name));
   }
 
-  byte[] readBlob(BlobLocation location) throws IOException {
-    return location.readBytes(taskStore, jobId);
+  /** See {@link BlobReadAhead#readBlob}. */
+  byte[] readBlob(List<BlobLocation> locations) throws IOException {
+    return blobReadAhead.readBlob(locations);
   }
 
   /** Returns true if some attempt has had a checkpoint log. */

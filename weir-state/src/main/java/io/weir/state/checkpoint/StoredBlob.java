@@ -7,6 +7,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class StoredBlob implements Blob {
   private final CheckpointStorage storage;
   private final int length;
   private final @Nullable SpillScope scope = SpillScope.findCurrent();
+  private final List<BlobLocation> restoredLocations;
   private Retention retention;
   private byte @Nullable [] bytes;
   private SpillFiles.@Nullable Range spillRange;
@@ -39,15 +41,22 @@ final class StoredBlob implements Blob {
     this.length = bytes.length;
     this.retention = evictWhenStored ? Retention.UNTIL_STORED : Retention.UNTIL_SPILLED;
     this.bytes = bytes;
+    this.restoredLocations = List.of();
   }
 
-  /** {@code bytes} are those at {@code location}, or null to read them on demand. */
-  StoredBlob(CheckpointStorage storage, BlobLocation location, byte @Nullable [] bytes) {
+  /**
+   * Restores the blob at the first of {@code locations}.
+   *
+   * @param locations continue with those of the snapshot's later blobs
+   * @param bytes null to read them on demand
+   */
+  StoredBlob(CheckpointStorage storage, List<BlobLocation> locations, byte @Nullable [] bytes) {
     this.bytes = bytes;
     this.storage = storage;
-    this.length = location.length();
+    this.length = locations.getFirst().length();
     this.retention = Retention.UNTIL_STORED;
-    this.location = location;
+    this.location = locations.getFirst();
+    this.restoredLocations = locations;
   }
 
   @Override
@@ -68,7 +77,9 @@ final class StoredBlob implements Blob {
         // The write of an abandoned attempt's checkpoint can outlive the blob's owner.
         throw new IOException("blob of length=" + length + " was released before it was stored");
       }
-      return storage.readBlob(stored);
+      boolean isUnmoved =
+          !restoredLocations.isEmpty() && restoredLocations.getFirst().equals(stored);
+      return storage.readBlob(isUnmoved ? restoredLocations : List.of(stored));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -18,10 +18,19 @@ public final class FileCaches {
   /** A thread's stack and socket buffers take about 150 KB, which no budget counts. */
   private static final long MEMORY_BYTES_PER_DELTA_THREAD = 2 * 1024 * 1024;
 
+  /** The heap that {@link #blobs} takes for an entry, besides its bytes. */
+  public static final int BLOB_OVERHEAD_BYTES = 128;
+
   /** Identifies an extent across jobs. */
   record ExtentId(String objectName, long offset) {}
 
+  /** Identifies a range of a checkpoint object. */
+  public record BlobId(String objectName, long offset, int length, int checksum) {}
+
   public final DiskCache disk;
+
+  /** Restored blobs that were read together with an earlier one. */
+  public final LruCache<BlobId, byte[]> blobs;
 
   /** Runs the flushes of all stores, each of which holds a segment on the heap. */
   final Executor flushExecutor;
@@ -44,6 +53,7 @@ public final class FileCaches {
     this.memoryBytes = memoryBytes;
     indexes = new LruCache<>(memoryBytes / 64, RunIndex::getHeapBytes);
     summaries = new LruCache<>(memoryBytes / 16, SegmentSummary::getHeapBytes);
+    blobs = new LruCache<>(memoryBytes / 64, bytes -> bytes.length + BLOB_OVERHEAD_BYTES);
     demandExecutor = new BoundedExecutor(scheduler, DEMAND_THREAD_COUNT);
     readAheadExecutor = new BoundedExecutor(scheduler, READ_AHEAD_THREAD_COUNT);
     int flushThreadCount = (int) (memoryBytes / MEMORY_BYTES_PER_FLUSH_THREAD);

@@ -216,8 +216,8 @@ final class AsyncMapSimulationTest {
   /** Offset 1 is published, and the other partition has a pending record at the skipped offset. */
   @SeededTest(seedCount = 12)
   void dropsOnlyThePendingInputThatARepairSkips(long seed) {
-    neighbor = seed % 2 == 0 ? Neighbor.NONE : Neighbor.FUNCTION_BEFORE;
-    startJob(seed, Map.of("tasks", Long.toString(1 + seed % 3)));
+    startJob(
+        seed, Map.of("tasks", Long.toString(1 + seed % 3), "copies", seed % 2 == 0 ? "" : "map"));
     Random random = scenario.queue.random;
     int skippedOffset = 2 + random.nextInt(4);
     failingIds.addAll(List.of(2 * skippedOffset, 2 * skippedOffset + 1));
@@ -241,6 +241,39 @@ final class AsyncMapSimulationTest {
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(0, 16).filter(id -> id != 2 * skippedOffset).boxed().toList());
     assertThat(scenario.readRows("plain")).hasSize(16);
+  }
+
+  /** Such an input can carry other records, or be a part of its record. */
+  @SeededTest(seedCount = 15)
+  void refusesToSkipAPendingInputThatNeedNotBeItsRecord(long seed) {
+    int variant = (int) (seed % 5);
+    neighbor =
+        variant == 0 ? Neighbor.FUNCTION_BEFORE : variant == 1 ? Neighbor.JOIN_BEFORE : neighbor;
+    String copies = List.of("", "", "flat-map", "union", "flat-map").get(variant);
+    startJob(seed, Map.of("tasks", Long.toString(1 + seed % 3), "copies", copies));
+    failingIds.add(4);
+    appendBacklog(8);
+    scenario.releaseAllReadings();
+    scenario.advanceClock(5000);
+    if (variant == 4) {
+      scenario.updateJob(Map.of("copies", "map"));
+    }
+
+    checkRefusedSkip(2, copies.isEmpty() ? 8 : 16);
+  }
+
+  /** The log may have been replaced, so that the source reads another record at that offset. */
+  @SeededTest(seedCount = 6)
+  void refusesToSkipAPendingInputFromBeforeAMoveBack(long seed) {
+    startJob(seed, Map.of("tasks", Long.toString(1 + seed % 3)));
+    failingIds.add(4);
+    appendBacklog(8);
+    scenario.advanceClock(5000);
+    var move = new Repair(0, Repair.Action.SET_POSITION, "readings", 0, 2L, null);
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", move))).isCompleted();
+    scenario.advanceClock(scenario.queue.random.nextInt(2000));
+
+    checkRefusedSkip(2, 10);
   }
 
   @SeededTest(seedCount = 4)
@@ -365,7 +398,8 @@ final class AsyncMapSimulationTest {
                   .getReadings()
                   .keyBy(Integer.class, Item::partition)
                   .reduce("latest", (_, next) -> next);
-          case NONE, JOIN_BEHIND -> graph.getReadings();
+          case NONE, JOIN_BEHIND ->
+              copyItems(graph.getReadings(), graph.parameters.getString("copies", ""));
         };
     int salt = graph.parameters.getInt("salt", 0, 0);
     DataStream<Item> results =
@@ -397,6 +431,26 @@ final class AsyncMapSimulationTest {
             : scored.map(Counted.class, item -> new Counted(item.id(), 0)),
         "second",
         Counted.class);
+  }
+
+  private static DataStream<Item> copyItems(DataStream<Item> items, String operator) {
+    return switch (operator) {
+      case "map" -> items.map(Item.class, item -> item).filter(_ -> true);
+      case "flat-map" ->
+          items.flatMap(Item.class, (item, output) -> List.of(item, item).forEach(output::emit));
+      case "union" -> items.union(items.map(Item.class, item -> item));
+      default -> items;
+    };
+  }
+
+  private void checkRefusedSkip(long offset, int expectedRowCount) {
+    assertThat(scenario.callLeader(leader -> leader.repairJob("job", createSkip(offset))))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("the pending input of operator=score at offset=" + offset);
+    failingIds.clear();
+    scenario.waitUntil(() -> scenario.readRows("scored").size() >= expectedRowCount);
+    assertThat(scenario.readRows("scored")).hasSize(expectedRowCount);
   }
 
   private CompletableFuture<Item> startCall(Item item, RecordContext context) {

@@ -62,7 +62,9 @@ public final class AsyncOperator implements Operator {
     signals = context.signals();
     output = new Emitter(context.record(), setup.targets());
     TimeResets resets = setup.findTimeResets();
-    inputs = new PendingInputs(context, records -> stampRule.apply(resets.limitLogTimes(records)));
+    inputs =
+        new PendingInputs(
+            context, setup.node(), records -> stampRule.apply(resets.limitLogTimes(records)));
     runner =
         new CallRunner(
             context,

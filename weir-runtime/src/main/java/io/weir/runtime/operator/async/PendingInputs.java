@@ -1,5 +1,6 @@
 package io.weir.runtime.operator.async;
 
+import io.weir.api.graph.Node;
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.Repair;
 import io.weir.runtime.operator.OperatorContext;
@@ -36,13 +37,13 @@ final class PendingInputs {
   private long byteCount;
 
   /** {@code restoreRule} adapts each restored array of records. */
-  PendingInputs(OperatorContext context, UnaryOperator<byte[]> restoreRule) {
+  PendingInputs(OperatorContext context, Node node, UnaryOperator<byte[]> restoreRule) {
     this.context = context;
     skips = SkippedCalls.listRepairs(context.deployment());
     for (RestoredState.Section<HeldRecords> section :
         context.restored().readSections(SnapshotSections.PENDING_CALLS, HeldRecords.class)) {
       for (int index : section.value().recordBlobs()) {
-        restoreRecords(restoreRule.apply(section.blobs().get(index).readBytes()));
+        restoreRecords(node, restoreRule.apply(section.blobs().get(index).readBytes()));
       }
     }
   }
@@ -136,17 +137,13 @@ final class PendingInputs {
     openRecords = null;
   }
 
-  private void restoreRecords(byte[] records) {
+  private void restoreRecords(Node node, byte[] records) {
     for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
-      if (!isSkipped(records, start)
+      if (!SkippedCalls.dropsInput(skips, node, records, start)
           && (!context.restored().isRescaled()
               || context.getKeyGroups().containsHash(Records.computeKeyHash(records, start)))) {
         addRecord(records, start);
       }
     }
-  }
-
-  private boolean isSkipped(byte[] records, int start) {
-    return skips.stream().anyMatch(repair -> SkippedCalls.namesRecord(repair, records, start));
   }
 }

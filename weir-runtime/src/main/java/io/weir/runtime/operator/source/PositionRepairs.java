@@ -133,7 +133,7 @@ final class PositionRepairs {
     }
     Position position = start.position();
     if (position.finished()) {
-      if (repair.action() == Repair.Action.SKIP_RECORD && isPendingCall(repair)) {
+      if (repair.action() == Repair.Action.SKIP_RECORD && isPendingCall(repair, start)) {
         return start;
       }
       boolean requestsRecords =
@@ -246,10 +246,14 @@ final class PositionRepairs {
 
   private PartitionStart skipRecord(Repair repair, PartitionStart start) {
     long offset = requireNonNull(repair.offset());
-    if (offset < start.position().nextOffset()) {
+    boolean isRead = offset < start.position().nextOffset();
+    // After a move back, an input with the offset of an unread record can be pending too.
+    boolean isPending =
+        (isRead || start.adjustment().offsetBase() != 0) && isPendingCall(repair, start);
+    if (isRead) {
       if (heldRecords.removeRecord(
               start.position().partition(), start.adjustment().offsetBase() + offset)
-          || isPendingCall(repair)) {
+          || isPending) {
         return start;
       }
       throw new RepairException(
@@ -267,9 +271,11 @@ final class PositionRepairs {
   }
 
   /** Returns true if a {@code mapAsync} drops the record when it restores its pending inputs. */
-  private boolean isPendingCall(Repair repair) {
+  private boolean isPendingCall(Repair repair, PartitionStart start) {
+    long orderedOffset = start.adjustment().offsetBase() + requireNonNull(repair.offset());
     try {
-      return SkippedCalls.hasPendingInput(repair, context.deployment(), context.storage());
+      return SkippedCalls.hasPendingInput(
+          repair, orderedOffset, context.deployment(), context.storage());
     } catch (IOException exception) {
       throw createFetchFailure("the checkpoint's pending calls", exception);
     }

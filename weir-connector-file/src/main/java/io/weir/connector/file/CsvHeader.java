@@ -105,10 +105,12 @@ record CsvHeader(
         && further.countMatchesWithDelimiter() <= countMatchesWithDelimiter();
   }
 
-  /** Returns the most columns that the cells of {@code other} name under any delimiter. */
-  long countColumnNamesIn(CsvRows.Row other, Block block) throws IOException {
-    long count =
-        mayNameColumn(other.cells()) ? matchColumns(delimiter, other, columns).countMatches() : 0;
+  /** Returns true if {@code other} has a column name as a cell, under any delimiter. */
+  boolean hasColumnNameIn(CsvRows.Row other, Block block) throws IOException {
+    if (mayNameColumn(other.cells())
+        && matchColumns(delimiter, other, columns).countMatches() > 0) {
+      return true;
+    }
     // This runs for most rows, so the parser splits a row only after a quick test without quoting.
     String text = block.getText(other.start(), other.end());
     for (char candidate : DELIMITERS) {
@@ -117,10 +119,12 @@ record CsvHeader(
           && mayNameColumn(text.split("\\" + candidate, -1))) {
         var line = new Block(text.getBytes(StandardCharsets.ISO_8859_1), text.length(), true);
         CsvRows.Row split = CsvRows.splitBlock(line, 0, candidate, 1).getRows().getFirst();
-        count = Math.max(count, matchColumns(candidate, split, columns).countMatches());
+        if (matchColumns(candidate, split, columns).countMatches() > 0) {
+          return true;
+        }
       }
     }
-    return count;
+    return false;
   }
 
   private boolean mayNameColumn(String[] cells) {

@@ -212,10 +212,9 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   private boolean mayBeHeader(CsvRows.Row row, Block block) throws IOException {
-    long nameCount = options.singleHeader ? 0 : header.countColumnNamesIn(row, block);
-    return nameCount > 0
-        && !(hasNumberCell(row) && mayBeRecord(row) && !mayBeRecord(header.row()))
-        && !(nameCount == 1 && hasValidNumber(row) && !hasValidNumber(header.row()));
+    return !options.singleHeader
+        && header.hasColumnNameIn(row, block)
+        && !(hasNumberCell(row) && mayBeRecord(row) && !mayBeRecord(header.row()));
   }
 
   /** Returns true for the header of a concatenated file, and throws for what may be another. */
@@ -287,18 +286,9 @@ final class CsvParser<T extends Record> implements BlockParser<T> {
   }
 
   private boolean hasNumberCell(CsvRows.Row row) {
-    return streamNumberCells(row).findAny().isPresent();
-  }
-
-  private boolean hasValidNumber(CsvRows.Row row) {
-    return streamNumberCells(row).anyMatch(field -> hasTypedValue(row, field));
-  }
-
-  /** Returns the columns of numbers and times that {@code row} fills. */
-  private Stream<Field> streamNumberCells(CsvRows.Row row) {
     return fields.stream()
         .filter(field -> field.column.isNumber() || field.column.acceptsTimes())
-        .filter(field -> !row.getCell(field.cellIndex).isBlank());
+        .anyMatch(field -> !row.getCell(field.cellIndex).isBlank());
   }
 
   /** A file of one column has no delimiter that suggests a locale. */

@@ -1,9 +1,9 @@
-# A malformed CSV row with a column name stopped the job
+# A malformed CSV row with a column name stops the job
 
 - **Found by** independent testing of c5f77139.
-- **Symptom.** Under `shop,count,amount`, the row `Oslo,1,amount` stopped the job as a further header.
-- **Cause.** A number showed that a row is no header only if the whole row was valid.
-- **Fix.** A row with one column name is no header if a column of numbers or times has a valid value, and the header has no such name.
-- **No fix is possible** without that value: `Total,unknown` under `shop,total` equals a further header, whose rows would be misread. It stops the job, and the message names `withSingleHeader()`.
-- **Test.** `AmbiguousCsvTest.rejectsAMalformedRowWithOneColumnNameAndANumber`.
-- **Cost.** The further header `shop,2027,Total` is one reject instead of a stop, and its rows are read with the first layout. `shop,2026,2027` was already read as a record.
+- **Symptom.** Under `shop,count,amount`, the row `Oslo,1,amount` stops the job as a further header.
+- **Cause.** A number shows that a row is no header only if the whole row is valid.
+- **Failed attempt.** A reject for each row with one column name and a valid number [misread the rows below such a header](csv-header-with-number-misread.md).
+- **No fix is possible from the file.** Any text can be a column's name, so each such row equals a further header.
+- **Avoid it** with `withSingleHeader()`, or drop the row with `skip-record`. The message names both.
+- **Test.** `AmbiguousCsvTest.rejectsAMalformedRowWithAColumnName`, an expected failure.

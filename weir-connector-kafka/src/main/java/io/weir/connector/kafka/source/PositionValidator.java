@@ -156,17 +156,21 @@ public final class PositionValidator {
 
   /**
    * Validates a position at the start of the leader's local log after a fetch has failed to return
-   * the remote batch before it. As after a compaction of that batch, the consumer group's offset
-   * must show that the log was not restored from a backup. Returns true to fetch at the position.
+   * the remote batch before it. Returns true to fetch at the position.
+   *
+   * @throws IOException if the cursor has a batch to compare, since only that shows a restored log
    */
   boolean validateLocalStart(BrokerClient client, TopicLayout layout, PartitionCursor cursor)
       throws IOException {
     if (cursor.getFetchOffset() >= cursor.offset
         || cursor.validation == PartitionCursor.Validation.DONE
-        || LogOffsets.fetchLocalStartOffset(client, layout, cursor.partition) != cursor.offset
-        || (cursor.identity.lastBatch() != null
-            && fetchGroupOffset(client, cursor) < cursor.offset)) {
+        || LogOffsets.fetchLocalStartOffset(client, layout, cursor.partition) != cursor.offset) {
       return false;
+    }
+    if (cursor.identity.lastBatch() != null) {
+      throw new IOException(
+          "cannot read topic=%s partition=%d offset=%d: the remote storage does not return that batch, which validates the position. Unless Kafka was restored from a backup, `weir job repair accept-log` continues with the local records"
+              .formatted(topic, cursor.partition, cursor.getFetchOffset()));
     }
     cursor.validation = PartitionCursor.Validation.DONE;
     return true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.connector.kafka.FakeBroker;
 import io.weir.connector.kafka.TestReader;
+import io.weir.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +44,7 @@ final class RemoteStorageTest {
   @AutoClose private final FakeBroker broker = new FakeBroker(1);
   private volatile Fault fault;
   private volatile long remoteEndOffset = Long.MAX_VALUE;
+  private boolean acceptsLog;
 
   RemoteStorageTest() throws IOException {
     broker.partitionCount = 2;
@@ -66,9 +69,28 @@ final class RemoteStorageTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(value = "tiered-outage-blocks-local-records", message = "the local records")
+  void resumesAtALocalRecordWhosePredecessorIsRemote() throws Exception {
+    try (var reader = resumeDuringOutage(Fault.LATE_ERROR, RESUME_OFFSET, RESUME_OFFSET)) {
+      assertThat(reader.entries).as("the local records").hasSize(1);
+    }
+  }
+
+  /** The group's offset is no evidence, since a backup of the log need not include it. */
   @ParameterizedTest
   @EnumSource
-  void resumesAtALocalRecordWhosePredecessorIsRemote(Fault predecessorFault) throws Exception {
+  void waitsAtTheLocalStartAndNamesTheRepair(Fault predecessorFault) throws Exception {
+    try (var reader = resumeDuringOutage(predecessorFault, RESUME_OFFSET, RESUME_OFFSET)) {
+      assertThat(reader.entries).isEmpty();
+      assertThat(reader.reader.getStallCause()).contains("partition=0 offset=9:", "accept-log");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void resumesAtTheLocalStartOfAnAcceptedLog(Fault predecessorFault) throws Exception {
+    acceptsLog = true;
     try (var reader = resumeDuringOutage(predecessorFault, RESUME_OFFSET, RESUME_OFFSET)) {
       assertThat(reader.entries).as("the local records").hasSize(1);
     }
@@ -117,7 +139,8 @@ final class RemoteStorageTest {
         });
 
     var reader = new TestReader(source);
-    reader.restorePartition(RESUME_OFFSET, identity);
+    reader.restorePartition(
+        RESUME_OFFSET, acceptsLog ? source.mergeRepairedIdentity(identity, "", true) : identity);
     while (reader.entries.isEmpty() && reader.reader.getStallCause().isEmpty()) {
       var _ = reader.reader.pollRecords(reader);
       Thread.sleep(10);

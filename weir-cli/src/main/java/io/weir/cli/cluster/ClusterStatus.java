@@ -22,6 +22,8 @@ record ClusterStatus(List<NodeStatus> nodes, @Nullable Integer formatVersion) {
    * One node. Only one on this machine has a {@code pid}, a {@code dataDirectory} and an {@code
    * httpUrl}.
    *
+   * @param taskCount null without a leader, like {@code rolledBackTaskCount} and {@code
+   *     storeReadBytes}
    * @param release null unless the node is alive and the leader knows it
    */
   record NodeStatus(
@@ -30,9 +32,9 @@ record ClusterStatus(List<NodeStatus> nodes, @Nullable Integer formatVersion) {
       @Nullable Long pid,
       boolean alive,
       boolean leader,
-      long taskCount,
-      int rolledBackTaskCount,
-      long storeReadBytes,
+      @Nullable Integer taskCount,
+      @Nullable Integer rolledBackTaskCount,
+      @Nullable Long storeReadBytes,
       @Nullable String dataDirectory,
       @Nullable String zone,
       @Nullable String httpUrl,
@@ -70,8 +72,11 @@ record ClusterStatus(List<NodeStatus> nodes, @Nullable Integer formatVersion) {
               node.id,
               Objects.toString(node.pid, "-"),
               !node.alive ? "stopped" : node.leader ? "leader" : "running",
-              node.taskCount,
+              Objects.toString(node.taskCount, "-"),
               node.release == null ? "-" : node.release.name()));
+    }
+    if (formatVersion == null) {
+      lines.add("no leader answers, so the tasks and releases are unknown");
     }
     int latestVersion =
         nodes.stream()
@@ -91,15 +96,17 @@ record ClusterStatus(List<NodeStatus> nodes, @Nullable Integer formatVersion) {
   private NodeStatus describeProcess(LocalNode node) {
     Optional<NodeStatus> known = nodes.stream().filter(each -> each.id.equals(node.id())).findAny();
     boolean alive = node.findProcess().isPresent();
+    // A node that the leader does not know has no tasks.
+    boolean hasLeader = formatVersion != null;
     return new NodeStatus(
         node.id(),
         node.role(),
         node.readPid(),
         alive,
         known.map(NodeStatus::leader).orElse(false),
-        known.map(NodeStatus::taskCount).orElse(0L),
-        known.map(NodeStatus::rolledBackTaskCount).orElse(0),
-        known.map(NodeStatus::storeReadBytes).orElse(0L),
+        hasLeader ? known.map(NodeStatus::taskCount).orElse(0) : null,
+        hasLeader ? known.map(NodeStatus::rolledBackTaskCount).orElse(0) : null,
+        hasLeader ? known.map(NodeStatus::storeReadBytes).orElse(0L) : null,
         node.getDataDirectory().toString(),
         node.zone(),
         node.getHttpUrl(),
@@ -115,7 +122,7 @@ record ClusterStatus(List<NodeStatus> nodes, @Nullable Integer formatVersion) {
         replica.leader(),
         0,
         0,
-        0,
+        0L,
         null,
         replica.zone().isEmpty() ? null : replica.zone(),
         null,

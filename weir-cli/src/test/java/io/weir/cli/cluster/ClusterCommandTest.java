@@ -53,6 +53,17 @@ class ClusterCommandTest {
   }
 
   @Test
+  void showsTheTasksAsUnknownWithoutALeader() throws IOException {
+    startCluster("a", "").requireSuccess();
+    killNode("a", 0);
+
+    assertThat(listNodes("a").get(1).path("task_count").isNull()).isTrue();
+    assertThat(runWeir("a", "cluster status").requireSuccess())
+        .containsPattern("worker-1 +[0-9]+ +running +- ")
+        .contains("no leader answers");
+  }
+
+  @Test
   void restartsOnlyStoppedNodesAndAddsWorkers() throws IOException {
     startCluster("a", "").requireSuccess();
     assertThat(Files.getPosixFilePermissions(directory.resolve("a/secret")))

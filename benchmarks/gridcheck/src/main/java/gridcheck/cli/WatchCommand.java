@@ -42,7 +42,7 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException {
     try (Cluster cluster = clusterOptions.connectCluster()) {
-      watchTopics(cluster, new DispatchState());
+      watchTopics(cluster, new DispatchState(jobOptions.createParameters()));
     }
     return 0;
   }

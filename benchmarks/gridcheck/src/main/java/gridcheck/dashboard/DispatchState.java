@@ -1,6 +1,7 @@
 package gridcheck.dashboard;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import gridcheck.job.JobParameters;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ public final class DispatchState {
    * @param newestReadingMillis the latest time of an alert's reading, which is at most that of the
    *     alert's arrival
    * @param windowStart that of the newest complete window with a score, or -1
+   * @param nextCloseMillis when the window after that one closes, so that its ranking is due
    * @param feeders by descending mean score in that window
    */
   public record Snapshot(
@@ -42,6 +44,7 @@ public final class DispatchState {
       List<JsonNode> alerts,
       long newestReadingMillis,
       long windowStart,
+      long nextCloseMillis,
       List<Feeder> feeders) {}
 
   private static final class PendingWindow {
@@ -52,6 +55,7 @@ public final class DispatchState {
     int expectedResultCount = -1;
   }
 
+  private final JobParameters parameters;
   private final ArrayDeque<JsonNode> alerts = new ArrayDeque<>();
 
   /** The incomplete windows after {@link #rankedStart}, by their start. */
@@ -61,6 +65,10 @@ public final class DispatchState {
   private List<Feeder> ranking = List.of();
   private long alertCount;
   private long newestReadingMillis;
+
+  public DispatchState(JobParameters parameters) {
+    this.parameters = parameters;
+  }
 
   public synchronized void addAlert(JsonNode alert) {
     alertCount++;
@@ -101,6 +109,7 @@ public final class DispatchState {
         List.copyOf(alerts),
         newestReadingMillis,
         rankedStart,
+        parameters.getCloseTime(rankedStart + parameters.windowMs()),
         ranking);
   }
 

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class DispatchStateTest {
-  private final DispatchState state = new DispatchState();
+  private final DispatchState state = new DispatchState(new JobParameters(10, 3, 1, 1, 1));
 
   @Test
   void ranksTheFeedersOfTheNewestCompleteWindow() {
@@ -32,6 +32,7 @@ class DispatchStateTest {
     state.setExpectedResultCount(10, 4);
     addWindow(0, "late", "m4", 999L);
     assertThat(state.createSnapshot().windowStart()).isEqualTo(10);
+    assertThat(state.createSnapshot().nextCloseMillis()).isEqualTo(33);
     assertThat(state.createSnapshot().feeders())
         .containsExactly(
             new DispatchState.Feeder("b", 1, 400, "m3", 400),
@@ -43,10 +44,9 @@ class DispatchStateTest {
   void ranksOnlyCompleteWindowsInAnyOrderOfArrival() {
     for (int seed = 0; seed < 50; seed++) {
       var random = new Random(seed);
-      var dispatch = new DispatchState();
-      var counter =
-          new WindowResultCounter(
-              new JobParameters(100, 20, 10, 1, 1), 2, dispatch::setExpectedResultCount);
+      var parameters = new JobParameters(100, 20, 10, 1, 1);
+      var dispatch = new DispatchState(parameters);
+      var counter = new WindowResultCounter(parameters, 2, dispatch::setExpectedResultCount);
       var metersByStart = new TreeMap<Long, Set<String>>();
       var streams = new HashMap<String, Queue<Runnable>>();
       for (long time = 100; time < 1000; time += 10) {

@@ -54,7 +54,9 @@ public final class AlertRules {
           rule.group(3) == null
               ? 0
               : Long.parseLong(rule.group(3)) * (rule.group(4).equals("m") ? 60 : 1);
-      if (!evaluateExpression(rule.group(2))) {
+      if (Pattern.compile(" or ")
+          .splitAsStream(rule.group(2))
+          .noneMatch(this::evaluateExpression)) {
         pendingSinceMillis.remove(name);
       } else if (nowMillis - pendingSinceMillis.computeIfAbsent(name, _ -> nowMillis)
           >= durationSeconds * 1000) {

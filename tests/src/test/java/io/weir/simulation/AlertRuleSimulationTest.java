@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Evaluates the manual's alert rules each second, on the metrics of a simulated cluster. */
 @Tag("simulation")
@@ -84,11 +86,13 @@ final class AlertRuleSimulationTest {
   private MemoryStore.FaultInjector publicationFault = () -> {};
   private final Map<String, SinkProgress> progressBySinkId = new HashMap<>();
   private long publishedSequence;
+  private long publicationMillis;
   private boolean usesWindows = true;
   private Supplier<CheckedJob> jobFactory = WindowJob::new;
   private boolean hasKeyedSink = true;
   private long publishedByteCount;
   private long versionLagMillis;
+  private long reportedLag;
 
   /** By offset of "input", the offsets of the versions that it was joined with, or -1 for none. */
   private final Map<Long, Set<Long>> joinedVersions = new TreeMap<>();
@@ -240,6 +244,11 @@ final class AlertRuleSimulationTest {
     }
 
     @Override
+    public long getLag() {
+      return reportedLag;
+    }
+
+    @Override
     public String getStallCause() {
       return sourceError;
     }
@@ -299,6 +308,7 @@ final class AlertRuleSimulationTest {
         public void publishChunks(List<byte[]> chunks, long lastSequence) throws IOException {
           publicationFault.injectFault();
           publishedSequence = lastSequence;
+          publicationMillis = queue.getMillis();
           progressBySinkId.put(context.operatorId(), claimed.withSequence(lastSequence));
           publishedByteCount += chunks.stream().mapToLong(chunk -> chunk.length).sum();
         }
@@ -331,6 +341,7 @@ final class AlertRuleSimulationTest {
     startJob();
     observeJob(LONG_SECONDS);
     assertThat(status.watermarkLagMillis()).isGreaterThan(400_000);
+    assertThat(status.outputAgeMillis()).isGreaterThan(400_000);
     assertThat(rules.getFiredNames()).isEmpty();
   }
 
@@ -528,6 +539,71 @@ final class AlertRuleSimulationTest {
     assertThat(status.reporting()).isFalse();
     assertThat(status.recordsPerSecond()).isZero();
     assertThat(status.sourceLag()).isNull();
+  }
+
+  /** A paused broker looks like an idle one until a request times out. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void measuresTheOutputAgeFromTheLastPublication(int seed) throws IOException {
+    var random = new Random(seed);
+    usesWindows = random.nextBoolean();
+    startJob();
+    for (int step = 0; step < 12; step++) {
+      switch (random.nextInt(5)) {
+        case 0 -> Arrays.fill(inputEndMillis, Math.min(inputEndMillis[0], queue.getMillis()));
+        case 1 -> sourceError = "a request has timed out";
+        case 2 ->
+            publicationFault =
+                () -> {
+                  throw new IOException("the broker refuses connections");
+                };
+        case 3 -> {
+          cluster.raft.electLeader();
+          monitor = new ClusterMonitor(queue::getMillis);
+        }
+        default -> {
+          Arrays.fill(inputEndMillis, Long.MAX_VALUE);
+          sourceError = "";
+          publicationFault = () -> {};
+        }
+      }
+      observeJob(random.nextInt(8, 20));
+      // The status is that of the last second's start, from reports of the second before.
+      long ageMillis = queue.getMillis() - publicationMillis;
+      if (ageMillis > 4000) {
+        assertThat(status.outputAgeMillis())
+            .as("step=%d", step)
+            .isBetween(ageMillis - 3500, ageMillis);
+      }
+      if (status.stallCause() != null) {
+        assertThat(status.outputDelayMillis()).isEqualTo(status.outputAgeMillis());
+      }
+    }
+  }
+
+  @Test
+  void reportsTheOutputAgeOfAStoppedJobAndNoneAfterAnElection() throws IOException {
+    usesWindows = false;
+    startJob();
+    var _ = cluster.callLeader(leader -> leader.stopJob("job"));
+    observeJob(35);
+    assertThat(status.outputAgeMillis()).isBetween(32_000L, 37_000L);
+
+    monitor.markInterruption();
+    observeJob(1);
+    assertThat(status.outputAgeMillis()).isNull();
+  }
+
+  @Test
+  void firesForABacklogWithoutAStall() throws IOException {
+    usesWindows = false;
+    startJob();
+    reportedLag = 1000;
+    Arrays.fill(inputEndMillis, queue.getMillis());
+    observeJob(90);
+    assertThat(status.stallCause()).isNull();
+    assertThat(status.outputDelayMillis()).isBetween(87_000L, 91_000L);
+    assertThat(rules.getFiredNames()).containsExactly(STALE_OUTPUT);
   }
 
   private void assertStalled(String expectedCause) {

@@ -198,7 +198,17 @@ final class PrometheusMetrics {
         "job_commit_age_seconds",
         "The time since the job last committed or had nothing to commit.",
         labels,
-        toCommitAgeSeconds(status.commitAgeMillis(), status));
+        toAgeSeconds(status.commitAgeMillis(), status));
+    addSample(
+        "job_output_age_seconds",
+        "The time since the last visible output, or the output delay if that is longer.",
+        labels,
+        toAgeSeconds(status.outputAgeMillis(), status));
+    addSample(
+        "job_output_delay_seconds",
+        "The longest present wait of unread input, for a commit or for a publication.",
+        labels,
+        toAgeSeconds(status.outputDelayMillis(), status));
     addSample(
         "job_event_time_delay_seconds",
         "What a partition holds back, or the watermark lag while there is input.",
@@ -212,7 +222,7 @@ final class PrometheusMetrics {
         "region_commit_age_seconds",
         "The time since the region's last commit.",
         labels,
-        toCommitAgeSeconds(region.commitAgeMillis(), job.status()));
+        toAgeSeconds(region.commitAgeMillis(), job.status()));
     addSample(
         "region_recent_failures",
         "The region's failed attempts in the last 10 minutes, up to 8.",
@@ -313,7 +323,7 @@ final class PrometheusMetrics {
   }
 
   /** The unknown age of a stalled job exceeds every threshold. */
-  private static @Nullable Double toCommitAgeSeconds(@Nullable Long millis, JobStatus status) {
+  private static @Nullable Double toAgeSeconds(@Nullable Long millis, JobStatus status) {
     return millis == null && status.stallCause() != null
         ? Double.valueOf(Double.POSITIVE_INFINITY)
         : toSeconds(millis);

@@ -11,6 +11,7 @@ import io.weir.network.ClusterSecret;
 import io.weir.protocol.format.Release;
 import io.weir.protocol.job.AttemptReport.CheckpointReport;
 import io.weir.protocol.job.AttemptReport.PartitionReport;
+import io.weir.protocol.job.AttemptReport.SinkReport;
 import io.weir.protocol.job.JobError;
 import io.weir.protocol.net.NodeAddress;
 import io.weir.store.ObjectStores;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -298,6 +300,7 @@ class BrowserTest {
     try (var _ = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {
       browser.executeScript("releaseRequests()");
       waitForText("#notice", "Open another coordinator");
+      waitForText("#notice", "weir cluster status");
       waitForText("#page.stale", "sample");
     }
     server = createServer();
@@ -343,10 +346,113 @@ class BrowserTest {
     waitForText("#figures", "Last commit age250 ms");
   }
 
+  /** The leader is new, or has noticed the stall only now. */
+  @Test
+  void measuresTheAgeOfAStallFromTheLastVisibleOutput() throws IOException {
+    long outputMillis = System.currentTimeMillis() - 31_000;
+    job.sinkReportFactory = () -> new SinkReport(System.currentTimeMillis() - outputMillis, 0);
+    job.stallCause = "the broker does not answer";
+    sampleJobTwice();
+    openJob();
+    assertAge("#figures .saturated dd", outputMillis);
+    assertAge("#staleness h2", outputMillis);
+    waitForText("#figures", "Last commit age250 ms");
+    browser.findElement(By.linkText("Jobs")).click();
+    waitForText("#page thead", "Finding");
+    assertAge("#page tbody td:nth-child(5)", outputMillis);
+  }
+
+  @Test
+  void showsTheAgeAsUnknownIfNoNodeKnowsTheLastOutput() throws IOException {
+    job.sinkReportFactory = () -> new SinkReport(null, 0);
+    job.stallCause = "the broker refuses connections";
+    job.earlierCheckpoints.add(
+        new CheckpointReport(0, System.currentTimeMillis() - 1000, 0, 0, 1_000_000, 0, 0));
+    sampleJobTwice();
+    openJob();
+    waitForText("#figures", "Output age–Output delay–");
+    assertThat(browser.executeScript("return document.querySelector('#staleness h2').textContent"))
+        .isEqualTo("Output age is unknown");
+    assertThat(browser.findElements(By.cssSelector("#staleness rect.normal"))).isEmpty();
+  }
+
+  @Test
+  void showsTheAgeOfABacklogAndNamesItsBottleneckInTheList() throws IOException {
+    long readMillis = System.currentTimeMillis() - 30_000;
+    job.partitions.put(5, new PartitionReport(5, 1, readMillis, 0, 0, Long.MAX_VALUE, 1_500_000L));
+    job.partitions.put(6, new PartitionReport(6, 0, Long.MIN_VALUE, 9000, 0, Long.MAX_VALUE, 0L));
+    job.loads.put(List.of(1, 5), new Load(0.1, 0.9, 777));
+    job.loads.put(List.of(2, 777), new Load(1, 0, -1));
+    sampleJobTwice();
+    openJob();
+    assertAge("#figures .saturated dd", readMillis);
+    assertThat(browser.findElements(By.cssSelector("#staleness rect.saturated"))).isNotEmpty();
+    browser.findElement(By.linkText("Jobs")).click();
+    waitForText("#page tbody", "task 777 of score on worker-777 causes backpressure");
+    waitForText("#page tbody", "partition 6 of input");
+    waitForText("#page .badge", "behind");
+  }
+
+  @Test
+  void showsTheOutputAgeOfAStoppedJob() throws IOException {
+    long outputMillis = System.currentTimeMillis() - 35_000;
+    job.sinkReportFactory = () -> new SinkReport(System.currentTimeMillis() - outputMillis, 0);
+    sampleJobTwice();
+    job.state = RegionRecord.State.STOPPED;
+    sampleJobTwice();
+    openJob();
+    assertAge("#figures .saturated dd", outputMillis);
+    assertThat(browser.findElements(By.cssSelector("#staleness rect.saturated"))).isNotEmpty();
+  }
+
+  @Test
+  void showsNodesThatAreDownOnAJobsPage() throws IOException {
+    loseZone();
+    openJob();
+    waitForText("#findings", "Coordinators1 of 2 down: c2");
+  }
+
+  @Test
+  void scrollsToThePanelOfAClickedVertex() throws IOException {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 1440, "height", 400, "deviceScaleFactor", 1, "mobile", false));
+    openJob();
+    browser.executeScript(
+        "document.querySelector('.vertex').dispatchEvent(new MouseEvent('click', { bubbles: true }))");
+    waitForText(".tabs [aria-current=true]", "Tasks");
+    assertThat(
+            browser.executeScript(
+                "return document.getElementById('panel').getBoundingClientRect().top < innerHeight"))
+        .isEqualTo(true);
+  }
+
+  @Test
+  void marksTheDemosRankingOnceTheNextOneIsOverdue() throws IOException {
+    browser.get(DEMO_DASHBOARD.toUri().toString());
+    browser.executeScript(
+        """
+        window.nextCloseMillis = Date.now() + 600000;
+        window.fetch = async () => Response.json({
+          nowMillis: Date.now(), alertCount: 0, alerts: [], windowStart: 0, nextCloseMillis,
+          feeders: [{ feeder: "F1", meterCount: 1, scoreSum: 1, worstMeter: "M1", worstScore: 1 }],
+        });
+        """);
+    waitForText("#feeders", "M1");
+    assertThat(browser.findElements(By.cssSelector(".stale:not([hidden])"))).isEmpty();
+
+    long closeMillis = System.currentTimeMillis() - 20_000;
+    browser.executeScript("window.nextCloseMillis = arguments[0]", closeMillis);
+
+    waitForText("#ranking-notice:not([hidden])", "This ranking is out of date");
+    assertAge("#ranking-notice", closeMillis);
+  }
+
   @Test
   void showsAnOutageDuringWhichNoCoordinatorLed() throws IOException {
     long startMillis = System.currentTimeMillis() - 60_000;
     job.earlierCheckpoints.add(new CheckpointReport(0, startMillis, 0, 0, 40_000_000, 0, 0));
+    sampleJobTwice();
     openJob();
     waitForText("#staleness h2", "Output age peaked at 40.0 s");
     waitForText("#staleness rect.silent", "not observed");
@@ -474,10 +580,18 @@ class BrowserTest {
         long sampleMillis = endMillis + 1000L * second;
         clock = () -> sampleMillis;
         job.stallCause = second >= -200 && second <= -145 ? "a sink retries" : null;
+        var report = new SinkReport(job.stallCause == null ? 0 : 1000L * (second + 200), 0);
+        job.sinkReportFactory = () -> report;
         monitor.addViews(control.listJobs());
       }
       clock = System::currentTimeMillis;
     }
+  }
+
+  /** The age of a backlog needs two reports. */
+  private void sampleJobTwice() {
+    monitor.addViews(control.listJobs());
+    monitor.addViews(control.listJobs());
   }
 
   private static void emulatePhone() {
@@ -510,6 +624,28 @@ class BrowserTest {
     assertThat(browser.getCurrentUrl()).doesNotContain(token);
     browser.findElement(By.linkText("sample")).click();
     waitForText("#graph", "score");
+  }
+
+  /** The page must reach the present age of {@code startMillis}, and never exceed the true one. */
+  private void assertAge(String selector, long startMillis) throws IOException {
+    long minAgeMillis = System.currentTimeMillis() - startMillis;
+    Polling.waitUntil(
+        Duration.ofSeconds(60),
+        selector + " shows less than minAgeMillis=" + minAgeMillis,
+        () -> {
+          monitor.addViews(control.listJobs());
+          return readAgeMillis(selector) >= minAgeMillis;
+        });
+    // The page rounds to 100 ms.
+    assertThat(readAgeMillis(selector))
+        .isLessThanOrEqualTo(System.currentTimeMillis() - startMillis + 100);
+  }
+
+  private static long readAgeMillis(String selector) {
+    Object text =
+        browser.executeScript("return document.querySelector(arguments[0])?.textContent", selector);
+    Matcher age = Pattern.compile("([0-9.]+) s").matcher(String.valueOf(text));
+    return age.find() ? Math.round(Double.parseDouble(age.group(1)) * 1000) : -1;
   }
 
   private static void waitForText(String selector, String expected) throws IOException {

@@ -94,6 +94,7 @@ class DiagnosisTest {
     clockMillis.addAndGet(10_000);
     assertThat(sampleStatus(1).reporting()).isFalse();
     assertThat(sampleStatus(1).sourceLag()).isNull();
+    assertThat(sampleStatus(1).computeEventTimeDelayMillis()).isNull();
   }
 
   @Test

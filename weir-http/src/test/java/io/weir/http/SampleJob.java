@@ -7,6 +7,7 @@ import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.AttemptReport.CheckpointReport;
 import io.weir.protocol.job.AttemptReport.EdgeReport;
 import io.weir.protocol.job.AttemptReport.PartitionReport;
+import io.weir.protocol.job.AttemptReport.SinkReport;
 import io.weir.protocol.job.AttemptReport.TaskReport;
 import io.weir.protocol.job.CheckpointIds;
 import io.weir.protocol.job.Deployment;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -60,6 +62,9 @@ final class SampleJob {
 
   /** Makes the view that of a leader which has had no recent heartbeat, and seen no commit. */
   volatile boolean silent;
+
+  /** Creates that of each task of the last vertex. */
+  volatile Supplier<SinkReport> sinkReportFactory = () -> new SinkReport(100L, 0);
 
   private final int parallelism;
 
@@ -157,7 +162,8 @@ final class SampleJob {
         vertexIndex == 0
             ? List.of(
                 partitions.getOrDefault(
-                    taskIndex, new PartitionReport(taskIndex, recordCount, 100_000, 0)))
+                    taskIndex,
+                    new PartitionReport(taskIndex, recordCount, 100_000, 0, 0, Long.MAX_VALUE, 0L)))
             : List.of(),
         taskStallCauses.get(List.of(vertexIndex, taskIndex)),
         null,
@@ -166,7 +172,8 @@ final class SampleJob {
         vertexIndex == 0 ? Map.of("LATE", elapsedSeconds) : Map.of(),
         vertexIndex == 1 || (vertexIndex == 0 && taskIndex == 0)
             ? createMetrics(vertexIndex == 1 ? elapsedSeconds : 0)
-            : List.of());
+            : List.of(),
+        vertexIndex == 2 ? sinkReportFactory.get() : null);
   }
 
   private List<MetricValue> createMetrics(long elapsedSeconds) {

@@ -32,13 +32,20 @@ final class StatusText {
     if (status.stallCause() != null) {
       text.append("cause: ").append(status.stallCause()).append('\n');
     }
+    if (status.state().isDeployed() || status.state() == JobStatus.State.STOPPED) {
+      text.append(
+          "output age %s; output delay %s\n"
+              .formatted(
+                  formatMillis(status.outputAgeMillis()),
+                  formatMillis(status.outputDelayMillis())));
+    }
     if (status.state().isDeployed()) {
       text.append(
-          "%s records/s in %d tasks on %d workers; last commit %s; source lag %s; watermark lag %s\n"
+          "%s records/s in %s on %s; last commit %s; source lag %s; watermark lag %s\n"
               .formatted(
                   formatRate(status),
-                  status.taskCount(),
-                  status.workerCount(),
+                  formatQuantity(status.taskCount(), "task"),
+                  formatQuantity(status.workerCount(), "worker"),
                   status.commitAgeMillis() == null
                       ? "unknown"
                       : formatMillis(status.commitAgeMillis()) + " ago",
@@ -87,7 +94,7 @@ final class StatusText {
 
   static String formatJobs(List<JobStatus> jobs) {
     return formatTable(
-        List.of("NAME", "STATE", "ATTEMPT", "RECORDS/S", "COMMIT AGE", "ID"),
+        List.of("NAME", "STATE", "ATTEMPT", "RECORDS/S", "COMMIT AGE", "OUTPUT AGE", "ID"),
         jobs.stream()
             .map(
                 job ->
@@ -97,6 +104,7 @@ final class StatusText {
                         Integer.toString(job.attempt()),
                         formatRate(job),
                         formatMillis(job.commitAgeMillis()),
+                        formatMillis(job.outputAgeMillis()),
                         job.id())));
   }
 
@@ -267,6 +275,10 @@ final class StatusText {
     return IntStream.range(0, cells.length)
         .mapToObj(index -> reporting || index < 2 ? cells[index] : UNKNOWN)
         .toList();
+  }
+
+  private static String formatQuantity(int count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
   }
 
   private static String formatRate(JobStatus status) {

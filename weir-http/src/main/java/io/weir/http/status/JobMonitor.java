@@ -18,6 +18,7 @@ final class JobMonitor {
   private final TreeMap<Long, JobSnapshot.Checkpoint> checkpoints = new TreeMap<>();
   private final RegionCounters counters = new RegionCounters();
   private final StalenessHistory staleness = new StalenessHistory();
+  private final OutputMeter outputMeter = new OutputMeter();
   private List<List<TaskSampler>> samplers = List.of();
   private int attempt;
 
@@ -26,6 +27,7 @@ final class JobMonitor {
 
   void markInterruption() {
     interrupted = true;
+    outputMeter.clearHistory();
   }
 
   void addView(JobView view, long nowMillis) {
@@ -36,12 +38,16 @@ final class JobMonitor {
     if (!view.record().isActive()) {
       samplers = List.of();
     }
+    if (view.record().state() != RegionRecord.State.RUNNING) {
+      outputMeter.finishAttempt();
+    }
     // Concurrent requests can add their views out of order, which must not count an attempt twice.
     if (view.record().state() != RegionRecord.State.RUNNING || deployment.attempt() < attempt) {
       return;
     }
     if (deployment.attempt() != attempt || samplers.isEmpty()) {
       attempt = deployment.attempt();
+      outputMeter.finishAttempt();
       samplers = createSamplers(deployment.placement());
     }
     for (AttemptReport report : view.reports()) {
@@ -57,7 +63,8 @@ final class JobMonitor {
   /** Call it about once per second, with the view that was added last. */
   void sampleStaleness(JobView view, long nowMillis) {
     staleness.addStatus(
-        new JobSummary(view, listTasks(view, nowMillis), nowMillis).createStatus(), nowMillis);
+        new JobSummary(view, listTasks(view, nowMillis), outputMeter, nowMillis).createStatus(),
+        nowMillis);
   }
 
   StalenessHistory.Series createStalenessSeries(JobView view, long nowMillis) {
@@ -68,7 +75,7 @@ final class JobMonitor {
   JobSnapshot createSnapshot(JobView view, long nowMillis) {
     List<List<TaskStatus>> tasks = listTasks(view, nowMillis);
     return new JobSnapshot(
-        new JobSummary(view, tasks, nowMillis).createStatus(),
+        new JobSummary(view, tasks, outputMeter, nowMillis).createStatus(),
         tasks,
         List.copyOf(checkpoints.values()),
         List.of(counters.createSnapshot(view.record().deployment().plan())));
@@ -94,6 +101,9 @@ final class JobMonitor {
       Deployment deployment, AttemptReport.TaskReport task, boolean counting, long nowMillis) {
     AttemptReport.TaskReport previous =
         samplers.get(task.vertexIndex()).get(task.taskIndex()).addReport(task, nowMillis);
+    if (previous != null) {
+      outputMeter.addReport(task, nowMillis);
+    }
     if (previous != null && counting) {
       counters.addIncrease(
           deployment.plan().vertices().get(task.vertexIndex()).id(), previous, task);

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stallCause why a job that should be running, or one of its sinks, makes no progress
  * @param commitAgeMillis null if it is unknown, or the job should not be running
+ * @param outputAgeMillis the time since the last visible output, or {@code outputDelayMillis} if
+ *     that is longer; null if it is unknown, or the job has ended
+ * @param outputDelayMillis the longest present wait of unread input, for a commit or for a
+ *     publication. In a stalled or stopped job, it counts from the last visible output. Null if it
+ *     is unknown, or the job has ended.
  * @param reporting true if all sources have recent reports. The rate omits the other tasks.
  * @param sourceLag unread offsets over all sources, or null if that is unknown
  * @param watermarkLagMillis that of the vertex with the oldest known watermark; null if a partition
@@ -31,6 +36,8 @@ public record JobStatus(
     int attempt,
     long committedCheckpoint,
     @Nullable Long commitAgeMillis,
+    @Nullable Long outputAgeMillis,
+    @Nullable Long outputDelayMillis,
     int workerCount,
     int taskCount,
     boolean reporting,
@@ -58,6 +65,8 @@ public record JobStatus(
         attempt,
         committedCheckpoint,
         commitAgeMillis,
+        outputAgeMillis,
+        outputDelayMillis,
         workerCount,
         taskCount,
         reporting,
@@ -76,9 +85,13 @@ public record JobStatus(
 
   /**
    * Returns how long output has waited for event time: what a partition holds back, or the
-   * watermark lag while there is input. It is 0 for an idle job, whose watermark lag grows.
+   * watermark lag while there is input. It is 0 for an idle job, whose watermark lag grows. It is
+   * null while the sources do not report, or cannot tell whether there is input.
    */
-  public long computeEventTimeDelayMillis() {
+  public @Nullable Long computeEventTimeDelayMillis() {
+    if (!reporting || (recordsPerSecond == 0 && sourceLag == null)) {
+      return null;
+    }
     long heldMillis =
         watermarkHolder == null
             ? 0

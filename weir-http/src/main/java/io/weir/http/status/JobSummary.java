@@ -20,12 +20,14 @@ final class JobSummary {
   private final JobView view;
   private final JobPlan plan;
   private final List<List<TaskStatus>> tasks;
+  private final OutputMeter outputMeter;
   private final long nowMillis;
 
-  JobSummary(JobView view, List<List<TaskStatus>> tasks, long nowMillis) {
+  JobSummary(JobView view, List<List<TaskStatus>> tasks, OutputMeter outputMeter, long nowMillis) {
     this.view = view;
     this.plan = view.record().deployment().plan();
     this.tasks = tasks;
+    this.outputMeter = outputMeter;
     this.nowMillis = nowMillis;
   }
 
@@ -65,16 +67,30 @@ final class JobSummary {
                 : List.of(),
             view.standbys().stream().map(NodeAddress::id).toList(),
             vertices.stream().map(JobStatus.Vertex::id).toList());
+    String stallCause =
+        view.stallCause() == null
+            ? WatermarkSearch.findStallCause(plan, holder)
+            : mask.maskText(view.stallCause());
+    OutputMeter.Measurement output =
+        view.record().isActive()
+            ? outputMeter.measureOutput(
+                stallCause != null,
+                // A task without reports may be stalled, although the others commit.
+                vertices.stream().allMatch(JobStatus.Vertex::reporting)
+                    ? region.commitAgeMillis()
+                    : null,
+                nowMillis)
+            : new OutputMeter.Measurement(null, null);
     return new JobStatus(
         deployment.job().id(),
         deployment.job().name(),
         getState(),
-        view.stallCause() == null
-            ? WatermarkSearch.findStallCause(plan, holder)
-            : mask.maskText(view.stallCause()),
+        stallCause,
         deployment.attempt(),
         view.committedCheckpointId(),
         region.commitAgeMillis(),
+        output.ageMillis(),
+        output.delayMillis(),
         region.workers().size(),
         tasks.stream().mapToInt(List::size).sum(),
         sources.stream().allMatch(JobStatus.Vertex::reporting),

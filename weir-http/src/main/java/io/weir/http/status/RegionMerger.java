@@ -72,6 +72,8 @@ final class RegionMerger {
         UNKNOWN_LAST.compare(job.commitAgeMillis(), added.commitAgeMillis()) > 0
             ? job.commitAgeMillis()
             : added.commitAgeMillis(),
+        OutputMeter.findLongerDuration(job.outputAgeMillis(), added.outputAgeMillis()),
+        OutputMeter.findLongerDuration(job.outputDelayMillis(), added.outputDelayMillis()),
         (int) regions.stream().flatMap(region -> region.workers().stream()).distinct().count(),
         job.taskCount() + added.taskCount(),
         job.reporting() && added.reporting(),

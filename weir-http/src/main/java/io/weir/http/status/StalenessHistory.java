@@ -1,10 +1,10 @@
 package io.weir.http.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.weir.protocol.job.AttemptReport;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** How stale one region's output has been in the last hour. Not thread-safe. */
 public final class StalenessHistory {
@@ -14,41 +14,36 @@ public final class StalenessHistory {
   /**
    * The maxima of 5 seconds.
    *
-   * @param outputAgeMillis the commit age, or the duration of a stall if that is longer, since
-   *     checkpoints continue while a source or sink is down
+   * @param known false if the output age was unknown throughout; the figures are then lower bounds
+   * @param outputAgeMillis see {@link JobStatus#outputAgeMillis}
+   * @param outputDelayMillis see {@link JobStatus#outputDelayMillis}
    * @param eventTimeDelayMillis see {@link JobStatus#computeEventTimeDelayMillis}
    */
-  public record Sample(long epochMillis, long outputAgeMillis, long eventTimeDelayMillis) {}
+  public record Sample(
+      long epochMillis,
+      boolean known,
+      long outputAgeMillis,
+      long outputDelayMillis,
+      long eventTimeDelayMillis) {}
 
   /**
-   * The samples of one region, oldest first. There are none for the times at which the region was
-   * stopped, or this coordinator did not lead.
+   * The samples of one region, oldest first. There are none for the times at which this coordinator
+   * did not lead.
    */
   public record Series(
       String region, long bucketMillis, long endEpochMillis, List<Sample> samples) {}
 
   private final TreeMap<Long, Sample> samplesByStart = new TreeMap<>();
-  private @Nullable Long interruptionStartMillis;
-  private long lastSampleMillis;
 
   /** {@code status} is that of the region alone. */
   void addStatus(JobStatus status, long nowMillis) {
-    boolean interrupted =
-        status.state().isDeployed()
-            && (status.stallCause() != null || status.commitAgeMillis() == null);
-    if (!interrupted) {
-      interruptionStartMillis = null;
-    } else if (interruptionStartMillis == null || nowMillis - lastSampleMillis > BUCKET_MILLIS) {
-      interruptionStartMillis = nowMillis;
-    }
-    lastSampleMillis = nowMillis;
-    if (status.state().isDeployed()) {
+    if (status.state().isDeployed() || status.state() == JobStatus.State.STOPPED) {
       addSample(
           nowMillis,
-          Math.max(
-              Objects.requireNonNullElse(status.commitAgeMillis(), 0L),
-              nowMillis - Objects.requireNonNullElse(interruptionStartMillis, nowMillis)),
-          status.computeEventTimeDelayMillis());
+          status.outputAgeMillis() != null,
+          requireNonNullElse(status.outputAgeMillis(), 0L),
+          requireNonNullElse(status.outputDelayMillis(), 0L),
+          requireNonNullElse(status.computeEventTimeDelayMillis(), 0L));
     }
     samplesByStart.headMap(nowMillis - RETENTION_MILLIS).clear();
   }
@@ -61,7 +56,11 @@ public final class StalenessHistory {
     long durationMillis =
         (checkpoint.snapshotMicros() + checkpoint.writeMicros() + checkpoint.commitMicros()) / 1000;
     addSample(
-        Math.min(checkpoint.startEpochMillis() + durationMillis, nowMillis), durationMillis, 0);
+        Math.min(checkpoint.startEpochMillis() + durationMillis, nowMillis),
+        false,
+        durationMillis,
+        durationMillis,
+        0);
   }
 
   Series createSeries(String regionName, long nowMillis) {
@@ -73,15 +72,22 @@ public final class StalenessHistory {
             samplesByStart.subMap(nowMillis - RETENTION_MILLIS, true, nowMillis, true).values()));
   }
 
-  private void addSample(long epochMillis, long outputAgeMillis, long delayMillis) {
+  private void addSample(
+      long epochMillis,
+      boolean known,
+      long ageMillis,
+      long delayMillis,
+      long eventTimeDelayMillis) {
     long startMillis = epochMillis - epochMillis % BUCKET_MILLIS;
     samplesByStart.merge(
         startMillis,
-        new Sample(startMillis, outputAgeMillis, delayMillis),
+        new Sample(startMillis, known, ageMillis, delayMillis, eventTimeDelayMillis),
         (earlier, _) ->
             new Sample(
                 startMillis,
-                Math.max(earlier.outputAgeMillis(), outputAgeMillis),
-                Math.max(earlier.eventTimeDelayMillis(), delayMillis)));
+                earlier.known() || known,
+                Math.max(earlier.outputAgeMillis(), ageMillis),
+                Math.max(earlier.outputDelayMillis(), delayMillis),
+                Math.max(earlier.eventTimeDelayMillis(), eventTimeDelayMillis)));
   }
 }

@@ -6,7 +6,7 @@ export const HEALTH_TIMEOUT_MILLIS = 1000;
 
 export const SILENCE_MESSAGE =
   "this coordinator does not answer, so the figures are old. " +
-  "Open another coordinator, whose URL weir ui --directory D prints, or start the coordinators that are down";
+  "Open another coordinator, or start those that weir cluster status --directory D lists as stopped";
 
 export const NO_LEADER_MESSAGE =
   "no coordinator leads, or the leader does not answer. " +

@@ -16,39 +16,42 @@ function renderList(title, table) {
 }
 
 export async function loadJobsPage() {
-  const [jobs, workers, coordinators] = await Promise.all(
-    ["/api/jobs", "/api/workers", "/api/coordinators"].map(fetchJson),
-  );
+  const [jobs, outages] = await Promise.all([fetchJson("/api/jobs"), fetchOutages()]);
   const columns = {
     Name: (job) => createHtml("a", { href: getJobLink(job.id) }, job.name),
     State: (job) => createJobBadges(job),
     Attempt: (job) => job.attempt,
     "Records/s": (job) => formatRate(job),
+    "Output age": (job) => formatMillis(job.output_age_millis),
     "Last commit age": (job) => formatMillis(job.commit_age_millis),
     "Source lag": (job) => formatCount(job.source_lag),
     Tasks: (job) => job.task_count,
-    Finding: (job) => createText(job.stall_cause ?? (job.watermark_holder ?? job.bottleneck)?.description ?? ""),
+    Finding: (job) => createText(job.stall_cause ?? describeFindings(job)),
   };
   return [
-    renderOutages(workers, coordinators),
+    createHtml("div", { id: "findings" }, outages),
     renderList("Jobs", createTable(columns, jobs.toReversed(), "There is no job. Start one with weir job submit.")),
   ];
 }
 
-function renderOutages(workers, coordinators) {
+function describeFindings(job) {
+  return [job.bottleneck, job.watermark_holder].flatMap((finding) => finding?.description ?? []).join("; ");
+}
+
+/** Returns a finding for each kind of node that is down. */
+export async function fetchOutages() {
+  const [workers, coordinators] = await Promise.all(["/api/workers", "/api/coordinators"].map(fetchJson));
   const describeWorker = (worker) => ({ ...worker, down: isDown(worker) });
   const describeReplica = (replica) => ({ ...replica, down: getReplicaState(replica) === "unavailable" });
   const nodes = [...coordinators.map(describeReplica), ...workers.map(describeWorker)];
   const zones = [...Map.groupBy(nodes, (node) => node.zone)]
     .filter(([zone]) => zone !== "")
     .map(([zone, members]) => ({ id: zone, down: members.every((node) => node.down) }));
-  return createHtml(
-    "div",
-    { id: "findings" },
+  return [
     renderOutage("Zones", zones),
     renderOutage("Coordinators", coordinators.map(describeReplica)),
     renderOutage("Workers", workers.map(describeWorker)),
-  );
+  ];
 }
 
 function renderOutage(label, members) {

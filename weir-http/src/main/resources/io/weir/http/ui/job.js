@@ -2,22 +2,31 @@
 
 import { fetchJson } from "./api.js";
 import { renderCheckpoints } from "./checkpoints.js";
+import { fetchOutages } from "./cluster.js";
 import { createHtml } from "./dom.js";
 import { formatCount, formatMillis, formatRate, formatTime } from "./format.js";
 import { renderGraph } from "./graph.js";
 import { renderStaleness } from "./staleness.js";
 import { renderTasks } from "./tasks.js";
-import { createBadge, createFinding, createJobBadges, createNote, createTable, createText, getJobLink } from "./widgets.js";
-
-const STALE_COMMIT_MILLIS = 5000;
+import {
+  createBadge,
+  createFinding,
+  createJobBadges,
+  createNote,
+  createTable,
+  createText,
+  DELAYED_MILLIS,
+  getJobLink,
+} from "./widgets.js";
 
 export async function loadJobPage(nameOrId, tab = "checkpoints", vertexText = "") {
   const job = await fetchJson(`/api/jobs/${encodeURIComponent(nameOrId)}`);
   const vertexIndex = tab === "tasks" ? selectVertex(job, vertexText) : -1;
   const path = `/api/jobs/${encodeURIComponent(job.id)}`;
-  const [panel, staleness] = await Promise.all([
+  const [panel, staleness, outages] = await Promise.all([
     loadPanel(job, path, tab, vertexIndex),
     fetchJson(`${path}/staleness`),
+    fetchOutages(),
   ]);
   return [
     createHtml(
@@ -28,7 +37,7 @@ export async function loadJobPage(nameOrId, tab = "checkpoints", vertexText = ""
       createNote(`attempt ${job.attempt} · checkpoint ${job.committed_checkpoint} · ${job.id}`),
     ),
     renderFigures(job),
-    renderFindings(job),
+    renderFindings(job, outages),
     renderStaleness(staleness),
     renderGraph(job, vertexIndex),
     createHtml("section", { class: "card" }, renderTabs(job, tab), createHtml("div", { id: "panel" }, panel)),
@@ -65,7 +74,10 @@ function renderRegions(regions, checkpoints) {
   return regions.map((region) => [
     regions.length > 1 && [
       createHtml("h2", {}, `Region ${region.name} `, createBadge(region.state)),
-      createNote(`attempt ${region.attempt} · ${region.workers.length} workers · ${region.vertices.join(", ")}`),
+      createNote(
+        `attempt ${region.attempt} · ${region.workers.length} worker${region.workers.length === 1 ? "" : "s"} · ` +
+          region.vertices.join(", "),
+      ),
     ],
     renderCheckpoints(checkpoints.filter((checkpoint) => checkpoint.region === region.name)),
   ]);
@@ -74,14 +86,17 @@ function renderRegions(regions, checkpoints) {
 function renderFigures(job) {
   const createFigure = (label, value, kind = "") =>
     createHtml("div", { class: `card ${kind}` }, createHtml("dt", {}, label), createHtml("dd", {}, value));
+  const outputKind = job.stall_cause !== null || job.output_delay_millis > DELAYED_MILLIS ? "saturated" : "";
   return createHtml(
     "dl",
     { id: "figures" },
+    createFigure("Output age", formatMillis(job.output_age_millis), outputKind),
+    createFigure("Output delay", formatMillis(job.output_delay_millis), outputKind),
     createFigure("Input", formatRate(job, "/s")),
     createFigure(
       "Last commit age",
       formatMillis(job.commit_age_millis),
-      job.commit_age_millis > STALE_COMMIT_MILLIS ? "saturated" : "",
+      job.commit_age_millis > DELAYED_MILLIS ? "saturated" : "",
     ),
     createFigure("Source lag", formatCount(job.source_lag)),
     createFigure("Watermark lag", formatMillis(job.watermark_lag_millis)),
@@ -116,7 +131,7 @@ function getStallLink(job) {
   return waiting ? getTasksLink(job, waiting.id) : getJobLink(job.id, "checkpoints");
 }
 
-function renderFindings(job) {
+function renderFindings(job, outages) {
   const { bottleneck, watermark_holder: holder } = job;
   return createHtml(
     "div",
@@ -128,6 +143,7 @@ function renderFindings(job) {
     bottleneck &&
       createFinding("saturated", "Bottleneck", bottleneck.description, getTasksLink(job, bottleneck.vertex)),
     holder && createFinding("backpressured", "Event time", holder.description, getTasksLink(job, holder.source)),
+    outages,
   );
 }
 

@@ -118,9 +118,9 @@ login.addEventListener("submit", (event) => {
   login.reset();
   refreshPage();
 });
-// A finding's details are in the panel, which is below the fold.
+// The details of a finding or a vertex are in the panel, which is below the fold.
 page.addEventListener("click", (event) => {
-  if (event.target.closest("#findings a")) {
+  if (event.target.closest("#findings a, a.vertex")) {
     document.getElementById("panel")?.parentElement.scrollIntoView();
   }
 });

@@ -20,9 +20,13 @@ export function renderStaleness(regions) {
       "section",
       { id: "staleness", class: "card" },
       sampled.map((series) => renderRegion(series, regions.length > 1)),
-      createLegend({ normal: "time without a commit, or stalled", saturated: "over 3 s", silent: "not observed" }),
+      createLegend({ normal: "since the last output", saturated: "with a delay over 3 s", silent: "unknown or not observed" }),
     )
   );
+}
+
+function isDelayed(sample) {
+  return sample.output_delay_millis > STALE_MILLIS;
 }
 
 function findPeak(samples, field) {
@@ -46,13 +50,18 @@ function renderRegion({ region, samples, bucket_millis: bucketMillis, end_epoch_
     const { epoch_millis: startMillis, output_age_millis: ageMillis } = sample;
     const gapStartMillis = index === 0 ? endMillis - spanMillis : samples[index - 1].epoch_millis + bucketMillis;
     const title =
-      `${formatClock(startMillis)}: ${formatMillis(ageMillis)}, ` +
+      `${formatClock(startMillis)}: ${sample.known ? "" : "at least "}${formatMillis(ageMillis)}, ` +
+      `delay ${formatMillis(sample.output_delay_millis)}, ` +
       `event time delay ${formatMillis(sample.event_time_delay_millis)}`;
+    const stopMillis = startMillis + bucketMillis;
     return [
       gapStartMillis < startMillis && createBar("silent", gapStartMillis, startMillis, scale.maxMillis, "not observed"),
-      createBar(ageMillis > STALE_MILLIS ? "saturated" : "normal", startMillis, startMillis + bucketMillis, ageMillis, title),
+      !sample.known && createBar("silent", startMillis, stopMillis, scale.maxMillis, "unknown"),
+      (sample.known || isDelayed(sample)) &&
+        createBar(isDelayed(sample) ? "saturated" : "normal", startMillis, stopMillis, ageMillis, title),
     ];
   });
+  const peakText = `peaked at ${formatMillis(peak.output_age_millis)} (${formatClock(peak.epoch_millis)})`;
   const labelY = scale.getY(0) + 16;
   const delayMillis = findPeak(samples, "event_time_delay_millis").event_time_delay_millis;
   return [
@@ -63,7 +72,7 @@ function renderRegion({ region, samples, bucket_millis: bucketMillis, end_epoch_
       createHtml(
         "span",
         { class: "note" },
-        ` peaked at ${formatMillis(peak.output_age_millis)} (${formatClock(peak.epoch_millis)})`,
+        samples.at(-1).known ? ` ${peakText}` : ` is unknown${isDelayed(peak) ? ` · earlier, it ${peakText}` : ""}`,
         delayMillis > 0 && ` · event time delay peaked at ${formatMillis(delayMillis)}`,
       ),
     ),

@@ -3,6 +3,9 @@
 import { createHtml } from "./dom.js";
 import { formatRatio } from "./format.js";
 
+/** A longer wait for a commit, or output delay, is marked. */
+export const DELAYED_MILLIS = 5000;
+
 export function getJobLink(jobId, ...segments) {
   return `#/jobs/${[jobId, ...segments].map(encodeURIComponent).join("/")}`;
 }
@@ -50,7 +53,7 @@ export function createBadge(state) {
 
 export function createJobBadges(job) {
   if (job.stall_cause === null) {
-    return createBadge(job.state);
+    return createBadge(job.state === "RUNNING" && job.output_delay_millis > DELAYED_MILLIS ? "behind" : job.state);
   }
   return [job.state !== "RUNNING" && [createBadge(job.state), " "], createBadge("stalled")];
 }

@@ -35,6 +35,7 @@ public record AttemptReport(
    * @param readableLag {@code sourceLag} without the records that wait for a join's versions
    * @param rejectCounts a source's, by reason
    * @param metrics the job's own; a missing one is 0
+   * @param sink null for any other task, and until the upgrade to format version 5 is finalized
    */
   public record TaskReport(
       int vertexIndex,
@@ -54,7 +55,8 @@ public record AttemptReport(
       @Nullable String fullBuffer,
       long readableLag,
       Map<String, Long> rejectCounts,
-      List<MetricValue> metrics) {
+      List<MetricValue> metrics,
+      @Nullable SinkReport sink) {
     /** Creates the report of a task without a waiting record. */
     public TaskReport(
         int vertexIndex,
@@ -88,7 +90,23 @@ public record AttemptReport(
           null,
           sourceLag,
           Map.of(),
-          List.of());
+          List.of(),
+          null);
+    }
+  }
+
+  /**
+   * The publications of one sink shard.
+   *
+   * @param publicationAgeMillis the time since its last one, or null before the attempt's first
+   * @param waitMillis the time since its oldest unpublished commit, or 0 without one
+   */
+  public record SinkReport(@Nullable Long publicationAgeMillis, long waitMillis) {
+    /** Returns this report as it is {@code elapsedMillis} later, without a further publication. */
+    public SinkReport addElapsedMillis(long elapsedMillis) {
+      return new SinkReport(
+          publicationAgeMillis == null ? null : publicationAgeMillis + elapsedMillis,
+          waitMillis == 0 ? 0 : waitMillis + elapsedMillis);
     }
   }
 

@@ -216,7 +216,8 @@ public final class Task {
         chain.waitLimit == null ? null : chain.waitLimit.describeWait(),
         source == null ? 0 : source.getReadableLag(),
         source == null ? Map.of() : source.getRejectCounts(),
-        readMetrics());
+        readMetrics(),
+        chain.sink == null ? null : chain.sink.createReport());
   }
 
   /** The region's first task also reports the unused metrics, so that each series starts at 0. */

@@ -169,7 +169,10 @@ public final class TaskActor {
         report.fullBuffer(),
         report.readableLag(),
         report.rejectCounts(),
-        report.metrics());
+        report.metrics(),
+        report.sink() == null
+            ? null
+            : report.sink().addElapsedMillis(TimeUnit.NANOSECONDS.toMillis(ageNanos)));
   }
 
   private void runSlice() {

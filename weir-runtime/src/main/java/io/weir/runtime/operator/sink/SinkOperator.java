@@ -3,6 +3,7 @@ package io.weir.runtime.operator.sink;
 import io.weir.api.connector.ChunkBuilder;
 import io.weir.api.connector.Sink;
 import io.weir.api.io.ByteReader;
+import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.Deployment;
 import io.weir.runtime.operator.ChunkHeaders;
 import io.weir.runtime.operator.Operator;
@@ -61,6 +62,7 @@ public final class SinkOperator implements Operator {
   private final ChunkHeaders headers;
   private final StagedChunks staged;
   private final ShardPublisher publisher;
+  private final PublicationTimes times;
   private final long divertSequence;
   private final ChunkIds chunkIds;
 
@@ -123,6 +125,8 @@ public final class SinkOperator implements Operator {
     publisher =
         new ShardPublisher(context, sink, state, this::handlePublication, this::runBacklogListener);
     committedSequence = staged.getLastSequence();
+    times = new PublicationTimes(staged.getReleasedSequence());
+    times.recordCommit(committedSequence, context.scheduler().getNanoTime());
     Deployment.Base base = context.deployment().base();
     committedCheckpointId = base == null ? 0 : base.checkpointId();
     backlogBytes = staged.getByteCount();
@@ -229,6 +233,7 @@ public final class SinkOperator implements Operator {
     if (!covered.isEmpty()) {
       committedSequence = Math.max(committedSequence, covered.lastEntry().getValue());
       covered.clear();
+      times.recordCommit(committedSequence, context.scheduler().getNanoTime());
       if (isClaimDeferred()) {
         startPublication();
       }
@@ -278,6 +283,10 @@ public final class SinkOperator implements Operator {
     Transfer result = published;
     published = Transfer.NONE;
     return result;
+  }
+
+  public AttemptReport.SinkReport createReport() {
+    return times.createReport(context.scheduler().getNanoTime());
   }
 
   @Override
@@ -405,6 +414,9 @@ public final class SinkOperator implements Operator {
     }
     ownership = current;
     claimAwaited = false;
+    if (publishedSequence > staged.getReleasedSequence()) {
+      times.recordPublication(publishedSequence, context.scheduler().getNanoTime());
+    }
     long stagedBytes = staged.getByteCount();
     staged.releaseChunks(publishedSequence);
     published =

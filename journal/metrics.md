@@ -27,8 +27,17 @@ The counter's code was the same in both runs, so the machine's load may explain 
 
 ## Output age
 
-The commit age alone misses the outage of a sink or source, since checkpoints continue, so the chart also counts a stall's duration.
+The commit age alone misses the outage of a sink or source, since checkpoints continue, so the chart at first also counted a stall's duration. That [began too late](bugs/misleading-output-age.md).
 The first version only sampled each second. With two coordinators paused for 25 s, it showed 1.3 s for the alert region: no coordinator led meanwhile, and the region committed before the next sample.
 The root's checkpoint reports have that wait, so they now enter the history too.
+
+| option for the age | problem |
+| --- | --- |
+| the duration of a stall | It starts after a timeout, and again with each leader. |
+| infer publications from the sinks' record counts and buffered bytes | A busy sink has buffered bytes in every report, and a new leader knows no earlier one. Not built. |
+| the watermark lag, for a backlog | It includes the lateness, and an empty partition makes it unknown. |
+| **each sink reports its last publication and its oldest waiting commit** | One more component in the report, which is not sent before `cluster finalize`. The age grows without input too, so a second figure, the delay, drives colours and alerts. |
+
+A backlog's age is that of its partition's log time, limited by the times at which the leader saw the end offsets that the source has and has not reached. That takes two values per partition.
 
 The history is in the leader's memory. Prometheus keeps the long one.

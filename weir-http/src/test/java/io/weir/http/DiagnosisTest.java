@@ -7,6 +7,7 @@ import io.weir.http.SampleJob.Load;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.http.status.JobSnapshot;
 import io.weir.http.status.JobStatus;
+import io.weir.protocol.job.AttemptReport.CheckpointReport;
 import io.weir.protocol.job.AttemptReport.PartitionReport;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -108,6 +109,16 @@ class DiagnosisTest {
     job.partitions.put(3, new PartitionReport(3, 0, Long.MIN_VALUE, 6000));
     assertThat(sampleStatus(3).watermarkLagMillis()).isNull();
     assertThat(sampleStatus(3).computeEventTimeDelayMillis()).isEqualTo(6000);
+  }
+
+  @Test
+  void endsTheStalenessSeriesWithThePresentAge() {
+    clockMillis.set(100_000);
+    monitor.addViews(List.of(job.createView(1)));
+    clockMillis.set(105_000);
+    job.earlierCheckpoints.add(new CheckpointReport(0, 105_000, 0, 0, 0, 0, 0));
+    assertThat(monitor.listStaleness(job.createView(2)).getFirst().samples().getLast().known())
+        .isTrue();
   }
 
   @Test

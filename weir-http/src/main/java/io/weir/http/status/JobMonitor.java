@@ -68,6 +68,8 @@ final class JobMonitor {
   }
 
   StalenessHistory.Series createStalenessSeries(JobView view, long nowMillis) {
+    // The newest bucket may so far have only a checkpoint, and so no known age.
+    sampleStaleness(view, nowMillis);
     return staleness.createSeries(view.getRegionName(), nowMillis);
   }
 

@@ -1,5 +1,6 @@
 package io.weir.connector.kafka.source;
 
+import io.weir.api.connector.LogGaps.FetchedRecords;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.LogRequests;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the records that a job may have read from one partition, so that a second read can prove
@@ -34,6 +36,21 @@ final class FetchedRange {
     this.startOffset = startOffset;
     this.endOffset = endOffset;
     maxRecordCount = endOffset - startOffset;
+  }
+
+  /** Continues {@code stored}. Each offset from its end to before {@code nextOffset} counts too. */
+  FetchedRange(FetchedRecords stored, long nextOffset) {
+    leaderId = stored.replicaId();
+    startOffset = stored.startOffset();
+    endOffset = Math.max(stored.endOffset(), nextOffset);
+    maxRecordCount = stored.maxRecordCount() + endOffset - stored.endOffset();
+  }
+
+  /** Returns null if no second read can confirm the records. */
+  @Nullable FetchedRecords toStored(long intactOffset) {
+    return leaderChanged
+        ? null
+        : new FetchedRecords(leaderId, startOffset, endOffset, maxRecordCount, intactOffset);
   }
 
   void addBatches(Node leader, FetchResponseData.PartitionData data) {

@@ -6,6 +6,9 @@ import io.weir.api.connector.SourceOutput;
 import io.weir.connector.kafka.client.BrokerClient;
 import io.weir.connector.kafka.client.TopicLayout;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -28,11 +31,17 @@ import org.jspecify.annotations.Nullable;
 final class GapDetector {
   private final Queue<Consumer<SourceOutput<?>>> reports = new ConcurrentLinkedQueue<>();
 
-  /** The responses since the reader was last at the end of the log. */
-  private @Nullable FetchedRange range;
+  /** {@code intactOffset} holds while the log has all of {@code range}. */
+  private record IntactRange(FetchedRange range, long intactOffset) {}
 
-  /** The {@link LogGaps#intactOffset} that holds while the log has all of {@link #range}. */
-  private long rangeIntactOffset;
+  /**
+   * The responses since the source was last at the end of the log: first with those of earlier
+   * readers, if there are any, and then those of this reader alone.
+   */
+  private final List<IntactRange> ranges = new ArrayList<>();
+
+  /** True if {@link #ranges} has that of this reader. */
+  private boolean hasOwnRange;
 
   /** The last report, until the fetches reach its end offset. */
   private @Nullable LogGaps openGaps;
@@ -41,8 +50,11 @@ final class GapDetector {
   private boolean repaired;
 
   /** Takes the last report of an earlier reader. Must precede the first fetch. */
-  void resumeGaps(LogGaps gaps) {
-    openGaps = gaps;
+  void resumeGaps(LogGaps gaps, long nextOffset) {
+    openGaps = gaps.withFetched(null);
+    if (gaps.fetched() instanceof LogGaps.FetchedRecords fetched) {
+      ranges.add(new IntactRange(new FetchedRange(fetched, nextOffset), fetched.intactOffset()));
+    }
   }
 
   /** Passes the pending reports to {@code output}. */
@@ -72,12 +84,14 @@ final class GapDetector {
     long stableOffset = data.lastStableOffset();
     var missing = new MissingOffsets(cursor.offset, cursor.endOffset);
     for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
-      if (range == null && batch.baseOffset() >= cursor.offset) {
-        range = new FetchedRange(broker, batch.baseOffset(), batch.baseOffset());
-        rangeIntactOffset = startsLog ? 0 : batch.baseOffset();
+      if (!hasOwnRange && batch.baseOffset() >= cursor.offset) {
+        var range = new FetchedRange(broker, batch.baseOffset(), batch.baseOffset());
+        ranges.add(new IntactRange(range, startsLog ? 0 : batch.baseOffset()));
+        hasOwnRange = true;
       }
       missing.addBatch(batch);
     }
+    ranges.forEach(intact -> intact.range.addBatches(broker, data));
     if (startsLog && cursor.offset > 0 && missing.nextOffset > cursor.offset) {
       addReport(cursor.partition, new LogGaps(0, cursor.offset - 1, stableOffset, intactOffset));
     }
@@ -85,9 +99,6 @@ final class GapDetector {
       addReport(
           cursor.partition,
           new LogGaps(missing.firstOffset, missing.lastOffset, stableOffset, intactOffset));
-    }
-    if (range != null) {
-      range.addBatches(broker, data);
     }
     if (openGaps instanceof LogGaps gaps
         && missing.nextOffset >= Math.min(gaps.endOffset(), cursor.endOffset)) {
@@ -111,7 +122,8 @@ final class GapDetector {
       openGaps = null;
     }
     if (openGaps == null && missing.nextOffset >= stableOffset) {
-      range = null;
+      ranges.clear();
+      hasOwnRange = false;
       repaired = false;
     }
   }
@@ -122,14 +134,16 @@ final class GapDetector {
    */
   private LogGaps confirmRecords(
       BrokerClient client, Node broker, TopicPartition partition, LogGaps gaps) throws IOException {
-    if (range != null
-        && rangeIntactOffset < gaps.intactOffset()
-        && range.verifyRecords(
-            client, broker, partition.topic(), partition.partition(), Long.MAX_VALUE)) {
-      var confirmed =
-          new LogGaps(gaps.firstOffset(), gaps.lastOffset(), gaps.endOffset(), rangeIntactOffset);
-      addReport(partition.partition(), confirmed);
-      return confirmed;
+    for (IntactRange intact : ranges) {
+      if (intact.intactOffset < gaps.intactOffset()
+          && intact.range.verifyRecords(
+              client, broker, partition.topic(), partition.partition(), Long.MAX_VALUE)) {
+        var confirmed =
+            new LogGaps(
+                gaps.firstOffset(), gaps.lastOffset(), gaps.endOffset(), intact.intactOffset);
+        addReport(partition.partition(), confirmed);
+        return confirmed;
+      }
     }
     return gaps;
   }
@@ -154,7 +168,14 @@ final class GapDetector {
 
   private void addReport(int partition, LogGaps gaps) {
     openGaps = gaps;
-    reports.add(output -> output.reportGaps(partition, gaps));
+    LogGaps reported =
+        gaps.withFetched(
+            ranges.stream()
+                .map(intact -> intact.range.toStored(intact.intactOffset))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
+    reports.add(output -> output.reportGaps(partition, reported));
   }
 
   /** The first and the last unread offset that consecutive batches lack, or -1. */

@@ -126,7 +126,7 @@ public final class KafkaReader<T> implements SourceReader<T> {
             // After a repair, the gaps can be those of another log.
             if (partitionCursor.identity.lastBatch() != null
                 && openGaps.get(partition) instanceof LogGaps gaps) {
-              partitionCursor.gaps.resumeGaps(gaps);
+              partitionCursor.gaps.resumeGaps(gaps, partitionCursor.offset);
             }
           });
       fetcher.startThread();

@@ -14,6 +14,9 @@ import io.weir.connector.kafka.client.BrokerClient;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.Node;
@@ -31,6 +34,8 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log has the offsets 0 to 7, and each response has one batch. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -141,6 +146,54 @@ final class GapDetectorTest {
     }
   }
 
+  /** For the odd seeds, the cleaner removes a record that the first reader has emitted. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void confirmsTheRecordsOfEarlierReadersExactlyIfTheLogHasThem(int seed) throws Exception {
+    var random = new Random(seed);
+    Set<Long> removedOffsets = ConcurrentHashMap.newKeySet();
+    removedOffsets.addAll(List.of(1L, 38L));
+    random.longs(6, 4, 38).forEach(removedOffsets::add);
+    broker.batches = offset -> removedOffsets.contains(offset) ? null : createKeyedBatch(offset, 1);
+    var source =
+        TestReader.createSource(FakeBroker.createSettings(Map.of(), broker), FakeBroker.TOPIC);
+    Map<Integer, LogGaps> openGaps = Map.of();
+    String identity = "";
+    long nextOffset = 0;
+    RetainedOffsets retained = RetainedOffsets.UNKNOWN;
+
+    for (long stopOffset : List.of(random.nextLong(4, 12), random.nextLong(20, 30), 40L)) {
+      long endOffset =
+          LongStream.iterate(stopOffset, offset -> offset + 1)
+              .filter(offset -> !removedOffsets.contains(offset - 1))
+              .findFirst()
+              .orElseThrow();
+      serveBacklog(endOffset, 40);
+      try (var reader = nextOffset == 0 ? new TestReader(source, 0) : new TestReader(source)) {
+        reader.reader.requestGapReports(openGaps);
+        if (nextOffset > 0) {
+          reader.restorePartition(nextOffset, identity);
+        }
+        reader.pollUntil(() -> reader.nextOffsets.getOrDefault(0, 0L) == endOffset);
+        openGaps = reader.gaps.isEmpty() ? openGaps : Map.of(0, reader.gaps.getLast());
+        identity = reader.reader.getLogIdentity(0);
+        retained = reader.retainedOffsets;
+      }
+      if (seed % 2 == 1 && stopOffset >= 20) {
+        removedOffsets.add(2L);
+      }
+      nextOffset = endOffset;
+    }
+
+    if (seed % 2 == 0) {
+      assertThat(openGaps.get(0).intactOffset()).isZero();
+      assertThat(retained).isEqualTo(RetainedOffsets.UNKNOWN);
+    } else {
+      assertThat(openGaps.get(0).intactOffset()).isBetween(20L, 37L);
+      assertThat(listLostOffsets(retained)).contains(2L);
+    }
+  }
+
   @Test
   void endsTheUniqueKeysAtTheFirstRepeatedOne() throws Exception {
     broker.batches =
@@ -196,6 +249,24 @@ final class GapDetectorTest {
     }
 
     assertThat(keyCount).isEqualTo(49_152);
+  }
+
+  /** Returns no batch from {@code servedEndOffset} on, in a log up to {@code endOffset}. */
+  private void serveBacklog(long servedEndOffset, long endOffset) {
+    broker.setRecordCount(servedEndOffset);
+    broker.handlers.put(
+        ApiKeys.FETCH,
+        request -> {
+          var response = broker.fetchRecords((FetchRequest) request);
+          response
+              .responses()
+              .getFirst()
+              .partitions()
+              .getFirst()
+              .setHighWatermark(endOffset)
+              .setLastStableOffset(endOffset);
+          return response;
+        });
   }
 
   private static List<Long> listLostOffsets(RetainedOffsets offsets) {
@@ -264,7 +335,7 @@ final class GapDetectorTest {
     try (var reader = new TestReader(source, startOffset)) {
       reader.reader.requestGapReports(Map.of());
       reader.pollUntil(() -> reader.nextOffsets.getOrDefault(0, 0L) == END_OFFSET);
-      return reader.gaps;
+      return reader.gaps.stream().map(gaps -> gaps.withFetched(null)).toList();
     }
   }
 }

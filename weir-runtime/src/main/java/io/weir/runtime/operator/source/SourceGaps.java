@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the log times of the gaps in a source of versions. From a partition's first gap on, it
@@ -43,7 +44,8 @@ final class SourceGaps {
       long firstTime,
       long followingOffset,
       long lastTime,
-      RetainedOffsets retained) {}
+      RetainedOffsets retained,
+      LogGaps.@Nullable FetchedRecords fetched) {}
 
   private final OperatorContext context;
   private final IntFunction<SourcePartition> getPartition;
@@ -81,7 +83,8 @@ final class SourceGaps {
                     OrderedOffsets.getLogOffset(gap.lastOffset),
                     OrderedOffsets.getLogOffset(gap.endOffset),
                     OrderedOffsets.getLogOffset(gap.intactOffset),
-                    OrderedOffsets.getLogOffset(gap.uniqueEndOffset))));
+                    OrderedOffsets.getLogOffset(gap.uniqueEndOffset),
+                    gap.fetched)));
     return result;
   }
 
@@ -246,6 +249,7 @@ final class SourceGaps {
 
     long lastTime = Times.END;
     RetainedOffsets retained = RetainedOffsets.UNKNOWN;
+    LogGaps.@Nullable FetchedRecords fetched;
 
     OpenGap() {}
 
@@ -259,6 +263,7 @@ final class SourceGaps {
       followingOffset = stored.followingOffset();
       lastTime = stored.lastTime();
       retained = stored.retained();
+      fetched = stored.fetched();
     }
 
     void extendGap(LogGaps gaps, long offsetBase) {
@@ -272,6 +277,7 @@ final class SourceGaps {
       endOffset = Math.max(endOffset, offsetBase + gaps.endOffset());
       intactOffset = offsetBase + gaps.intactOffset();
       uniqueEndOffset = offsetBase + gaps.uniqueEndOffset();
+      fetched = gaps.fetched();
     }
 
     void observePosition(SourcePartition partition, long nextOffset) {
@@ -301,7 +307,8 @@ final class SourceGaps {
           firstTime,
           followingOffset,
           lastTime,
-          retained);
+          retained,
+          fetched);
     }
   }
 }

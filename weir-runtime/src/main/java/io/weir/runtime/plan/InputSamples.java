@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.graph.Input;
 import io.weir.api.graph.Node;
-import io.weir.api.graph.Operation;
 import io.weir.api.io.Codec;
 import io.weir.codec.Codecs;
 import io.weir.protocol.job.JobPlan;
@@ -12,24 +11,27 @@ import io.weir.protocol.job.SourceStart;
 import io.weir.runtime.upgrade.KeyFingerprint;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records of the job's own input as one port of a keyed operator receives them, with their keys.
- * They are encoded, so that the key function of another JAR can take them. See
+ * They are encoded, so that the functions of another JAR can take them. See
  * journal/bugs/key-samples-miss-or-harm.md.
  */
 final class InputSamples {
   private static final int MAX_SOURCE_RECORD_COUNT = 1_000;
-  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_BYTES = 2 << 20;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Sample(byte[] encodedRecord, String keyHash) {}
+  private record Sample(
+      String sourceId, byte[] encodedSourceRecord, byte[] encodedRecord, String keyHash) {}
 
   private final String schema;
+  private final Map<String, String> schemasBySourceId = new HashMap<>();
   private final List<Sample> samples = new ArrayList<>();
   private int sourceRecordCount;
   private long byteCount;
@@ -44,9 +46,10 @@ final class InputSamples {
    */
   static InputSamples readSamples(Node node, int port, JobPlan plan) throws IOException {
     var result = new InputSamples(Codecs.getSchema(StateCatalog.getInput(node, port).type()));
-    for (Input input : node.inputs()) {
-      if (input.port() == port) {
-        result.scanInput(input, plan, record -> result.addSample(input, record));
+    for (RecordPath path : RecordPath.listPaths(node, port)) {
+      // The state has no record of a source that the update adds.
+      if (result.hasCapacity() && plan.findOperator(path.sourceId()) != null) {
+        result.scanSource(path, SourceStart.readFrom(plan, path.sourceId()));
       }
     }
     return result;
@@ -56,12 +59,18 @@ final class InputSamples {
     return samples.isEmpty();
   }
 
-  /** Returns true if the key function of {@code input} gives one of the samples another key. */
-  boolean contradictsKey(Input input) {
+  /**
+   * Returns true if the key function at {@code port} of {@code node} gives one of the samples
+   * another key, and the maps and filters before it do not make up for that.
+   */
+  boolean contradictsKey(Node node, int port) {
+    Input input = StateCatalog.getInput(node, port);
     if (Codecs.findIncompatibility(schema, input.type()) != null) {
       return false;
     }
     Codec<?> codec = Codecs.forStoredSchema(input.type(), schema);
+    List<RecordPath> paths =
+        RecordPath.listPaths(node, port).stream().filter(this::acceptsSourceRecords).toList();
     return samples.stream()
         .anyMatch(
             sample ->
@@ -69,56 +78,50 @@ final class InputSamples {
                             requireNonNull(input.key()),
                             () -> codec.fromBytes(sample.encodedRecord))
                         instanceof String keyHash
-                    && !keyHash.equals(sample.keyHash));
+                    && !keyHash.equals(sample.keyHash)
+                    && !keepsKey(sample, paths));
   }
 
-  @SuppressWarnings("unchecked")
-  private void scanInput(Input input, JobPlan plan, Consumer<Object> consumer) throws IOException {
-    if (input.output().tag() != null) {
-      return;
-    }
-    Node producer = input.output().node();
-    Consumer<Object> upstreamConsumer;
-    switch (producer.operation()) {
-      case Operation.Read<?> read -> {
-        scanSource(producer.name(), read, plan, consumer);
-        return;
-      }
-      case Operation.Convert<?, ?> map ->
-          upstreamConsumer =
-              record -> consumer.accept(((Function<Object, ?>) map.function()).apply(record));
-      case Operation.Filter<?> filter ->
-          upstreamConsumer =
-              record -> {
-                if (((Predicate<Object>) filter.function()).test(record)) {
-                  consumer.accept(record);
-                }
-              };
-      default -> {
-        return;
-      }
-    }
-    for (Input upstream : producer.inputs()) {
-      scanInput(upstream, plan, upstreamConsumer);
-    }
+  private boolean acceptsSourceRecords(RecordPath path) {
+    return schemasBySourceId.get(path.sourceId()) instanceof String sourceSchema
+        && path.hasSourceCodec()
+        && Codecs.findIncompatibility(sourceSchema, path.getSourceType()) == null;
   }
 
-  private void scanSource(
-      String sourceId, Operation.Read<?> read, JobPlan plan, Consumer<Object> consumer)
-      throws IOException {
-    // The state has no record of a source that the update adds.
-    if (!hasCapacity() || plan.findOperator(sourceId) == null) {
-      return;
+  /** Returns true if {@code paths} give the sample's source record the same key, or drop it. */
+  private boolean keepsKey(Sample sample, List<RecordPath> paths) {
+    List<RecordPath> sourcePaths =
+        paths.stream().filter(path -> path.sourceId().equals(sample.sourceId)).toList();
+    List<String> keyHashes =
+        sourcePaths.stream()
+            .map(path -> hashSourceKey(sample, path))
+            .filter(Objects::nonNull)
+            .toList();
+    return !sourcePaths.isEmpty() && (keyHashes.isEmpty() || keyHashes.contains(sample.keyHash));
+  }
+
+  private @Nullable String hashSourceKey(Sample sample, RecordPath path) {
+    Codec<?> codec =
+        Codecs.forStoredSchema(
+            path.getSourceType(), requireNonNull(schemasBySourceId.get(sample.sourceId)));
+    return KeyFingerprint.hashKey(
+        requireNonNull(path.input().key()),
+        () -> requireNonNull(path.mapRecord(codec.fromBytes(sample.encodedSourceRecord))));
+  }
+
+  private void scanSource(RecordPath path, @Nullable SourceStart start) throws IOException {
+    if (path.hasSourceCodec()) {
+      schemasBySourceId.put(path.sourceId(), Codecs.getSchema(path.getSourceType()));
     }
-    SourceStart start = SourceStart.readFrom(plan, sourceId);
-    read.source()
+    path.read()
+        .source()
         .scanFirstRecords(
             start == null ? List.of() : start.offsets(),
             record -> {
               try {
-                consumer.accept(record);
-              } catch (RuntimeException | AssertionError | StackOverflowError _) {
-                // A repair may have skipped this record, or the source may have rejected it.
+                addSample(path, record);
+              } catch (RuntimeException _) {
+                // The codec refuses the record, so no state has it.
               }
               sourceRecordCount++;
               return hasCapacity();
@@ -129,13 +132,23 @@ final class InputSamples {
     return sourceRecordCount < MAX_SOURCE_RECORD_COUNT && byteCount < MAX_BYTES;
   }
 
-  @SuppressWarnings("unchecked")
-  private void addSample(Input input, Object record) {
-    if (KeyFingerprint.hashKey(requireNonNull(input.key()), () -> record)
-        instanceof String keyHash) {
-      byte[] encodedRecord = Codecs.forType((Class<Object>) input.type()).toBytes(record);
-      samples.add(new Sample(encodedRecord, keyHash));
-      byteCount += encodedRecord.length;
+  private void addSample(RecordPath path, Object sourceRecord) {
+    // A map may modify its argument.
+    byte[] encodedSourceRecord =
+        schemasBySourceId.containsKey(path.sourceId())
+            ? encodeRecord(path.getSourceType(), sourceRecord)
+            : new byte[0];
+    if (path.mapRecord(sourceRecord) instanceof Object record
+        && KeyFingerprint.hashKey(requireNonNull(path.input().key()), () -> record)
+            instanceof String keyHash) {
+      byte[] encodedRecord = encodeRecord(path.input().type(), record);
+      samples.add(new Sample(path.sourceId(), encodedSourceRecord, encodedRecord, keyHash));
+      byteCount += encodedSourceRecord.length + encodedRecord.length;
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static byte[] encodeRecord(Class<?> type, Object record) {
+    return Codecs.forType((Class<Object>) type).toBytes(record);
   }
 }

@@ -13,8 +13,9 @@ import java.util.Objects;
 
 /**
  * Compares the key functions of an update with those of the running code on {@link InputSamples}.
- * Only the new code reads and maps the records, since the update may replace code that one of them
- * ends. An instance refers to no class of either JAR.
+ * Only the new code reads the records, and the former maps and filters take only those with another
+ * key, since the update may replace code that a record ends. An instance refers to no class of
+ * either JAR.
  */
 public final class KeyComparison {
   private final Map<String, String> parameters;
@@ -49,7 +50,7 @@ public final class KeyComparison {
       for (int port = 0; port < countPorts(node); port++) {
         String inputName = StateCatalog.getInputName(node, port);
         if (samplesByInputName.get(inputName) instanceof InputSamples samples
-            && samples.contradictsKey(StateCatalog.getInput(node, port))) {
+            && samples.contradictsKey(node, port)) {
           refusals.addFailure(
               UpdateCheck.CHANGED_KEY,
               node.name(),

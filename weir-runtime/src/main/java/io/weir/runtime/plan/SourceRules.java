@@ -118,7 +118,7 @@ public record SourceRules(
   }
 
   /** Returns the reason why a checkpoint cannot store {@code recordType}, or null. */
-  private static @Nullable String findTypeError(Class<?> recordType) {
+  static @Nullable String findTypeError(Class<?> recordType) {
     try {
       var _ = Codecs.getSchema(recordType);
       return null;

@@ -336,6 +336,51 @@ final class FunctionUpdateTest {
     }
   }
 
+  /** Each pair of a mapper and a key function gives the lower-case text before the hyphen. */
+  @Test
+  void acceptsEachStepThatMovesBetweenAMapAndTheKeyFunction() {
+    Function<String, String> normalize = city -> city.toLowerCase(Locale.ROOT);
+    Function<String, String> shorten = city -> city.split("-", -1)[0];
+    List<Job> jobs =
+        List.of(
+            createCityCount(normalize.andThen(shorten), city -> city),
+            createCityCount(normalize, shorten),
+            createCityCount(shorten, normalize),
+            createCityCount(city -> city, normalize.andThen(shorten)));
+    for (Job stored : jobs) {
+      for (Job job : jobs) {
+        try (var driver = new JobTestDriver(stored, Map.of())) {
+          driver.pipeInput("orders", createOrder("Turku-1"));
+          driver.updateJob(job, Map.of());
+          driver.pipeInput("orders", createOrder("TURKU-2"));
+          assertThat(driver.readOutput("output", String.class))
+              .containsExactly("turku 1", "turku 2");
+        }
+      }
+    }
+  }
+
+  @Test
+  void acceptsAnyKeyForARecordThatTheFormerFilterHasDropped() {
+    Job job =
+        createJob(
+            orders ->
+                countRecords(
+                    "count",
+                    orders
+                        .map(String.class, order -> order.address().city())
+                        .keyBy(String.class, city -> city.equals("All") ? "*" : city)));
+    try (var driver = new JobTestDriver(createCityCount(city -> city, city -> city), Map.of())) {
+      driver.pipeInput("orders", createOrder("All"));
+      driver.pipeInput("orders", createOrder("Turku"));
+      driver.updateJob(job, Map.of());
+      driver.pipeInput("orders", createOrder("All"));
+      driver.pipeInput("orders", createOrder("Turku"));
+      assertThat(driver.readOutput("output", String.class))
+          .containsExactly("Turku 1", "* 1", "Turku 2");
+    }
+  }
+
   @Test
   void refusesAKeyFunctionThatDiffersOnlyForRealRecords() {
     assertRefusesAnotherKeyAfter(0);

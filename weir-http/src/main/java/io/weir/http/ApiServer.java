@@ -12,6 +12,7 @@ import io.weir.api.store.ObjectStore;
 import io.weir.http.status.ClusterMonitor;
 import io.weir.network.ClusterSecret;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -138,20 +139,20 @@ public final class ApiServer implements AutoCloseable {
       throw new HttpException(HTTP_NOT_FOUND, "there is no endpoint with method=" + method);
     }
     if (!path.equals("/api/jars") || !method.equals("POST")) {
-      return dispatchRequest(exchange, MAX_REQUEST_BYTES, receivedNanos);
+      return dispatchRequest(exchange, exchange.getRequestBody(), MAX_REQUEST_BYTES, receivedNanos);
     }
-    String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
     return uploads.runUpload(
-        declaredLength == null ? MAX_JAR_BYTES : Long.parseLong(declaredLength),
-        () -> dispatchRequest(exchange, MAX_JAR_BYTES, receivedNanos));
+        exchange.getRequestBody(),
+        input -> dispatchRequest(exchange, input, MAX_JAR_BYTES, receivedNanos));
   }
 
   /** Reads the body of an authenticated request, and handles or forwards the request. */
-  private Response dispatchRequest(HttpExchange exchange, int maxBodyBytes, long receivedNanos)
+  private Response dispatchRequest(
+      HttpExchange exchange, InputStream input, int maxBodyBytes, long receivedNanos)
       throws IOException {
     String method = exchange.getRequestMethod();
     String path = exchange.getRequestURI().getRawPath();
-    byte[] body = method.equals("POST") ? readBody(exchange, maxBodyBytes) : null;
+    byte[] body = method.equals("POST") ? readBody(exchange, input, maxBodyBytes) : null;
     if (!path.startsWith("/api/") || control.isLeader()) {
       return callRoute(method, path, body == null ? new byte[0] : body);
     }
@@ -220,10 +221,11 @@ public final class ApiServer implements AutoCloseable {
    * A declared length is refused without reading; the JDK server has already checked that it is a
    * number.
    */
-  private static byte[] readBody(HttpExchange exchange, int maxBytes) throws IOException {
+  private static byte[] readBody(HttpExchange exchange, InputStream input, int maxBytes)
+      throws IOException {
     String declaredLength = exchange.getRequestHeaders().getFirst("Content-Length");
     if (declaredLength == null || Long.parseLong(declaredLength) <= maxBytes) {
-      byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+      byte[] body = input.readNBytes(maxBytes + 1);
       if (body.length <= maxBytes) {
         return body;
       }

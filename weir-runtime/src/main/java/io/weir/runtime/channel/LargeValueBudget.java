@@ -1,6 +1,8 @@
 package io.weir.runtime.channel;
 
 import io.weir.state.Blob;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,13 @@ public final class LargeValueBudget {
     int byteCount;
   }
 
+  private final long heapBytes;
+  private final Map<String, LargeValueBudget> budgetsBySink = new ConcurrentHashMap<>();
   private final int maxBytes;
   private final Semaphore freeBytes;
 
   public LargeValueBudget(long heapBytes) {
+    this.heapBytes = heapBytes;
     maxBytes = computeMaxBytes(heapBytes);
     freeBytes = new Semaphore(maxBytes, true);
   }
@@ -93,6 +98,29 @@ public final class LargeValueBudget {
       reservation.byteCount += addedBytes;
     } else {
       reserveBytes(Integer.MAX_VALUE);
+    }
+  }
+
+  /**
+   * Runs {@code call} within the current action, with an equally large budget that only the shards
+   * of {@code sinkId} share. A call keeps its reservation while the destination is blocked, which
+   * must not delay other sinks. The action loses its earlier reservation.
+   */
+  public static void runSinkCall(String sinkId, Runnable call) {
+    Reservation reservation = RESERVATION.get();
+    LargeValueBudget budget = reservation.budget;
+    if (budget == null) {
+      call.run();
+      return;
+    }
+    budget.releaseBytes(reservation);
+    try {
+      budget
+          .budgetsBySink
+          .computeIfAbsent(sinkId, _ -> new LargeValueBudget(budget.heapBytes))
+          .runAction(call);
+    } finally {
+      reservation.budget = budget;
     }
   }
 

@@ -38,6 +38,22 @@ final class LargeValueBudgetTest {
     }
   }
 
+  @Test
+  void limitsTheValuesOfOneSinksShards() throws Exception {
+    var random = new Random(1);
+    var actions = new ArrayList<Callable<Object>>();
+    for (int index = 0; index < 40; index++) {
+      int[] valueSizes = random.ints(3, 1 << 20, MAX_BYTES).toArray();
+      Runnable call = () -> LargeValueBudget.runSinkCall("sink", () -> useValues(valueSizes));
+      actions.add(Executors.callable(() -> budget.runAction(call)));
+    }
+    try (var executor = Executors.newFixedThreadPool(16)) {
+      for (Future<Object> result : executor.invokeAll(actions)) {
+        result.get();
+      }
+    }
+  }
+
   /** The waiting actions hold at most the budget, and one more action runs. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

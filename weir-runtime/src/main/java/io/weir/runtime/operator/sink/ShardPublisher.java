@@ -8,6 +8,7 @@ import io.weir.api.connector.SinkWriter;
 import io.weir.api.io.Backoff;
 import io.weir.protocol.concurrent.Mailbox;
 import io.weir.protocol.job.StoreLayout;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.OperatorContext;
 import io.weir.runtime.operator.OperatorException;
 import io.weir.runtime.operator.sink.ChunkPreparer.Preparation;
@@ -235,7 +236,8 @@ final class ShardPublisher {
   }
 
   private void executeCall(Runnable call) {
-    mailbox.execute(() -> stalls.runMonitoredCall(call));
+    mailbox.execute(
+        () -> LargeValueBudget.runSinkCall(shard.sinkId(), () -> stalls.runMonitoredCall(call)));
   }
 
   private void scheduleRetry(String cause, ChunkRange chunks) {

@@ -7,6 +7,7 @@ import io.weir.api.connector.Sink;
 import io.weir.api.connector.SinkWriter;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
+import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.snapshot.RestoredState;
 import io.weir.state.checkpoint.JobStorage;
 import java.lang.reflect.InvocationHandler;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class BlockedSinkTest {
   @Test
@@ -54,5 +56,43 @@ final class BlockedSinkTest {
     assertThat(causes.getFirst()).isEqualTo("null");
     assertThat(causes.getLast()).contains("waited 8 s for its destination");
     assertThat(operator.get().getStallCause()).isNull();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void leavesOtherSinksTheirBudgetWhileACallBlocks() {
+    var budget = new LargeValueBudget(1 << 28);
+    var actions = new ArrayDeque<Runnable>();
+    var finishedSinkIds = new ArrayList<String>();
+    Runnable reserveBudget = () -> LargeValueBudget.reserveBytes(Integer.MAX_VALUE);
+    InvocationHandler addAction = (_, _, arguments) -> actions.add((Runnable) arguments[0]);
+    InvocationHandler awaitOtherActions =
+        (_, _, _) -> {
+          reserveBudget.run();
+          Runnable otherAction =
+              () -> {
+                reserveBudget.run();
+                LargeValueBudget.runSinkCall("other", reserveBudget);
+                finishedSinkIds.add("other");
+              };
+          Thread.ofPlatform().daemon().start(() -> budget.runAction(otherAction)).join();
+          return createStub(SinkWriter.class, Map.of("getPublishedSequence", 0L));
+        };
+    var _ =
+        new SinkOperator(
+            TestTasks.createContext(
+                new RestoredState(List.of(), false),
+                createStub(JobStorage.class, Map.of()),
+                createStub(
+                    Scheduler.class, Map.of("getNanoTime", 0L, "executeBlocking", addAction)),
+                1024),
+            createStub(Sink.class, Map.of("claimShard", awaitOtherActions)),
+            false);
+
+    while (!actions.isEmpty()) {
+      budget.runAction(actions.remove());
+    }
+
+    assertThat(finishedSinkIds).containsExactly("other");
   }
 }

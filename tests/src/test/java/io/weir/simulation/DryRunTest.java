@@ -12,10 +12,13 @@ import io.weir.protocol.job.JobSpec;
 import io.weir.runtime.worker.JobScope;
 import io.weir.simulation.ScriptedLog.Item;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +36,32 @@ final class DryRunTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void runsOnlySharedFunctionsAndPublishesEachRecordOnce(boolean shared) {
-    log.addPartition();
+    runJob(shared, 1);
+
+    assertThat(dryCallCount > 0).isEqualTo(shared);
+  }
+
+  /** Each simulated thread has its own start time, and its actions take no time. */
+  @Test
+  void startsItsTasksOnAtMostTwoThreads() {
+    int taskCount = 8;
+    var startNanos = new ArrayList<Long>();
+    log.readerListener =
+        context -> {
+          if (context.attempt() == 0) {
+            startNanos.add(queue.getNanos());
+          }
+        };
+
+    runJob(true, taskCount);
+
+    assertThat(startNanos).hasSizeGreaterThan(taskCount);
+    assertThat(Set.copyOf(startNanos.subList(startNanos.size() - taskCount, startNanos.size())))
+        .hasSizeLessThanOrEqualTo(2);
+  }
+
+  private void runJob(boolean shared, int parallelism) {
+    IntStream.range(0, parallelism).forEach(_ -> log.addPartition());
     var cluster =
         new SimulatedCluster(
             queue,
@@ -45,7 +73,7 @@ final class DryRunTest {
                     new SimulatedSink(queue, commits, others, faults)));
     IntStream.range(0, 6).forEach(_ -> cluster.addWorker());
     queue.runUntil(600, () -> false);
-    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), 1);
+    var spec = new JobSpec("", 0, "job", "", Map.of(), List.of(), parallelism);
     var _ = cluster.callLeader(leader -> leader.submitJob(spec));
 
     for (int index = 0; index < 100; index++) {
@@ -55,7 +83,6 @@ final class DryRunTest {
     }
 
     assertThat(queue.runUntil(10_000, () -> alerts.isComplete() && others.isComplete())).isTrue();
-    assertThat(dryCallCount > 0).isEqualTo(shared);
   }
 
   private CheckedJob createJob(boolean shared, SimulatedSink alertSink, SimulatedSink otherSink) {

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -62,6 +63,9 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
   /** Runs after each resolution of a start position. */
   Runnable resolutionListener = () -> {};
+
+  /** Runs when a reader is created. */
+  Consumer<ConnectorContext> readerListener = _ -> {};
 
   long clockOffsetMillis;
   int valueBytes = 1;
@@ -207,6 +211,7 @@ final class ScriptedLog implements Source<ScriptedLog.Item> {
 
   @Override
   public SourceReader<Item> createReader(ConnectorContext context, Runnable wakeUp) {
+    readerListener.accept(context);
     return new Reader(wakeUp);
   }
 

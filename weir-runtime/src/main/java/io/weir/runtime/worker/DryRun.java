@@ -11,6 +11,7 @@ import io.weir.runtime.channel.ChannelId;
 import io.weir.runtime.channel.Frames;
 import io.weir.runtime.plan.PhysicalGraph;
 import io.weir.runtime.task.TaskActor;
+import io.weir.state.cache.BoundedExecutor;
 import io.weir.state.checkpoint.JobStorage;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -37,6 +39,9 @@ final class DryRun {
 
   /** Each worker reads all versions of a broadcast join. */
   private static final int MAX_WORKER_COUNT = 4;
+
+  /** A task of a broadcast join restores its store as it starts, with up to 16 reading threads. */
+  private static final int MAX_CONCURRENT_STARTS = 2;
 
   private static final int DISCARDED_WINDOW_BYTES = 64 * 1024;
 
@@ -88,12 +93,11 @@ final class DryRun {
 
   /** The result is the number of records that the tasks have read when they stop. */
   CompletableFuture<Long> startTasks() {
+    Executor startExecutor = new BoundedExecutor(services.scheduler(), MAX_CONCURRENT_STARTS);
     slots.forEach(
         (id, slot) -> {
           grantDiscardedChannels(id, slot.actor);
-          services
-              .scheduler()
-              .executeBlocking(() -> slot.startTask(new LocalTaskState(), 0, () -> {}));
+          startExecutor.execute(() -> slot.startTask(new LocalTaskState(), 0, () -> {}));
         });
     interruptTasks(services.scheduler().getNanoTime() + DURATION_NANOS);
     return recordCount;

@@ -18,13 +18,23 @@ public final class BoundedExecutor implements Executor {
     this.maxThreadCount = maxThreadCount;
   }
 
+  /**
+   * Holds no lock while a thread starts, which can take milliseconds. Otherwise no thread could
+   * take an action or become idle meanwhile, and each further action would start another.
+   */
   @Override
-  public synchronized void execute(Runnable action) {
-    actions.add(action);
-    if (threadCount < maxThreadCount) {
-      threadCount++;
+  public void execute(Runnable action) {
+    if (addAction(action)) {
       scheduler.executeBlocking(this::runActions);
     }
+  }
+
+  /** Returns true if the caller must add a thread. */
+  private synchronized boolean addAction(Runnable action) {
+    actions.add(action);
+    boolean belowLimit = threadCount < maxThreadCount;
+    threadCount += belowLimit ? 1 : 0;
+    return belowLimit;
   }
 
   private void runActions() {

@@ -15,9 +15,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Creates, writes and reads the topics of a test with Kafka's own clients. */
 record TestTopics(String bootstrapServers) {
@@ -38,7 +36,7 @@ record TestTopics(String bootstrapServers) {
     // second. It then never accepts the first.
     var config = new HashMap<>(createConfig());
     config.put("max.in.flight.requests.per.connection", 1);
-    return new KafkaProducer<>(config, new StringSerializer(), new ByteArraySerializer());
+    return new TestProducer(config);
   }
 
   /** Waits for at least {@code recordCount} committed records, and returns all that it has read. */

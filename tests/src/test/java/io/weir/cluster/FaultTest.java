@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 final class FaultTest {
   private static final String JOB_OPTIONS =
       "--window-ms 4000 --lateness-ms 1000 --max-skew-ms 1000 --season-windows 2 --history-depth 3";
+  private static final Pattern LOAD_END = Pattern.compile("load start_ms=\\d+ end_ms=(\\d+)\\n");
 
   private TestCluster cluster;
   private TestCluster.Command load;
@@ -39,11 +42,7 @@ final class FaultTest {
     cluster.startCluster(3, 2);
     cluster.runGridcheck("topics").requireSuccess();
     cluster.submitGridJob("grid", JOB_OPTIONS, "").requireSuccess();
-    load = cluster.startGridcheck("live " + JOB_OPTIONS + " --rate 10000 --duration 40 --warmup 0");
-    Polling.waitUntil(
-        TestCluster.TIMEOUT,
-        "no offsets are acknowledged",
-        () -> sumAcknowledgedOffsets() > 20_000);
+    startLoad("", 0);
   }
 
   @AfterEach
@@ -102,6 +101,7 @@ final class FaultTest {
     JsonNode worker = cluster.findNode(before.path("workers").path(0).asText());
     assertThat(before.path("workers")).doesNotContainAnyElementsOf(before.path("standbys"));
 
+    renewEndedLoad();
     cluster.sendSignal("STOP", worker);
     Polling.waitUntil(
         TestCluster.TIMEOUT,
@@ -111,7 +111,10 @@ final class FaultTest {
     Polling.waitUntil(
         TestCluster.TIMEOUT,
         "the standby publishes nothing",
-        () -> sumEndOffsets("alerts") > endOffsetSum + 50);
+        () -> {
+          renewEndedLoad();
+          return sumEndOffsets("alerts") > endOffsetSum + 50;
+        });
     cluster.sendSignal("CONT", worker);
 
     waitForCommit();
@@ -185,6 +188,26 @@ final class FaultTest {
     cluster.submitGridJob("grid", JOB_OPTIONS, "--savepoint " + savepoint).requireSuccess();
     assertThat(listRegionNames()).containsExactly("main", "alerts");
     assertThat(cluster.runWeir("job status grid").output()).contains("REGION", "alerts/readings");
+  }
+
+  private void startLoad(String options, long initialOffsetSum) throws IOException {
+    load =
+        cluster.startGridcheck(
+            "live %s --rate 10000 --duration 40 --warmup 0 %s".formatted(JOB_OPTIONS, options));
+    Polling.waitUntil(
+        TestCluster.TIMEOUT,
+        "no offsets are acknowledged",
+        () -> sumAcknowledgedOffsets() > initialOffsetSum + 20_000);
+  }
+
+  /** On a saturated machine, the steps of a test that needs input can outlast one load. */
+  private void renewEndedLoad() throws IOException {
+    Matcher end = LOAD_END.matcher(Files.readString(load.outputFile()));
+    if (end.find() && System.currentTimeMillis() >= Long.parseLong(end.group(1))) {
+      load.awaitResult();
+      // The oracle would count the output of all loads. verifyOutput compares every record.
+      startLoad("--no-count", sumAcknowledgedOffsets());
+    }
   }
 
   private void waitForCommit() throws IOException {

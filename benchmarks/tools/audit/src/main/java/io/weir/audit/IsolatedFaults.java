@@ -81,10 +81,13 @@ final class IsolatedFaults {
             : random.nextInt(LocalProcesses.ZONE_COUNT);
     long startMillis = startFault(fault, audit.processes.listZoneIds(zoneIndex));
     BooleanSupplier fresh = audit.recorder.createFreshOutputCondition();
+    // The sinks of a region publish separately, so this waits for those that the checker reads.
     waitAtMost(
         OUTPUT_TIMEOUT,
-        () -> fresh.getAsBoolean() && audit.recorder.getRegionalReadMillis() > startMillis);
-    // The sinks of a region publish separately.
+        () ->
+            fresh.getAsBoolean()
+                && audit.recorder.getReadMillis(Rows.Routed.class) > startMillis
+                && audit.recorder.getReadMillis(Rows.Regional.class) > startMillis);
     LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
     audit.trace.appendRow(new Rows.ZoneLoss(startMillis, System.currentTimeMillis()));
   }
@@ -105,7 +108,7 @@ final class IsolatedFaults {
     waitAtMost(
         OUTPUT_TIMEOUT,
         () ->
-            audit.recorder.getRegionalReadMillis() > startMillis
+            audit.recorder.getReadMillis(Rows.Regional.class) > startMillis
                 && !listRegionIds("workers").contains(workerId));
     audit.trace.appendRow(
         new Rows.Failover(

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -65,12 +66,12 @@ final class Recorder implements Closeable {
   private final LoadGenerator load;
   private final CompletableFuture<?> loadLoop;
   private final List<CompletableFuture<?>> observerLoops = new ArrayList<>();
+  private final Map<Class<?>, Long> readMillisByType = new ConcurrentHashMap<>();
   private volatile boolean loadStopped;
   private volatile boolean closed;
   private volatile long outputCount;
   private volatile long acknowledgedCount;
   private volatile long chainedCount;
-  private volatile long regionalMillis;
   private volatile long secondAttemptStartMillis;
   private volatile JsonNode latestStatus = MissingNode.getInstance();
   private volatile int leaderIndex;
@@ -160,9 +161,9 @@ final class Recorder implements Closeable {
     return System.currentTimeMillis() - secondAttemptStartMillis;
   }
 
-  /** Returns the latest time of a read whose output the second region has published. */
-  long getRegionalReadMillis() {
-    return regionalMillis;
+  /** Returns the latest time of a read whose output of {@code type} is in the trace, or 0. */
+  long getReadMillis(Class<? extends Rows.Read> type) {
+    return readMillisByType.getOrDefault(type, 0L);
   }
 
   /** Returns the index of the coordinator that answered last. */
@@ -224,8 +225,8 @@ final class Recorder implements Closeable {
               requireNonNull(outputTypes.get(record.topic())), ByteBuffer.wrap(record.value()));
       trace.appendRow(row);
       count += READING_TYPES.contains(row.getClass()) ? 0 : 1;
-      if (row instanceof Rows.Regional regional && regional.readMillis() > regionalMillis) {
-        regionalMillis = regional.readMillis();
+      if (row instanceof Rows.Read read) {
+        readMillisByType.merge(row.getClass(), read.readMillis(), Math::max);
       }
       chainedTotal += row instanceof Rows.Chained ? 1 : 0;
     }

@@ -26,12 +26,40 @@ final class GrowingValueTest {
     SmallHeapProcess.runMain(GrowingValueTest.class, 64, directory);
   }
 
+  @Test
+  void acceptsASixthOfALargeHeap(@TempDir Path directory) throws Exception {
+    SmallHeapProcess.runMain(LargeHeapMain.class, 448, directory);
+  }
+
+  static final class LargeHeapMain {
+    private LargeHeapMain() {}
+
+    public static void main(String[] arguments) throws IOException {
+      int length = Math.toIntExact(Runtime.getRuntime().maxMemory() / 6);
+      try (KeyedStore store = openStore(arguments[0])) {
+        StateTable table = store.getTable("values", KeyedStore.NO_LIST);
+        StateKey key = TieredStateFixture.createKey(0);
+        table.putValue(0, key, new byte[length], 0, length);
+
+        int largerLength = length / 4 * 5;
+        assertThatIllegalStateException()
+            .isThrownBy(() -> table.putValue(0, key, new byte[largerLength], 0, largerLength));
+        var value = new ByteWriter();
+        table.getValue(0, key, value);
+        assertThat(value.getPosition()).isEqualTo(length);
+      }
+    }
+  }
+
+  private static KeyedStore openStore(String directory) throws IOException {
+    return new StateBackend(
+            new MemoryStore(() -> {}), Path.of(directory), 1 << 28, 0, new ManualScheduler())
+        .openJob("job")
+        .openKeyedStore(KeyGroupRange.ALL, List.of(), "task");
+  }
+
   public static void main(String[] arguments) throws IOException {
-    var backend =
-        new StateBackend(
-            new MemoryStore(() -> {}), Path.of(arguments[0]), 1 << 28, 0, new ManualScheduler());
-    try (KeyedStore store =
-        backend.openJob("job").openKeyedStore(KeyGroupRange.ALL, List.of(), "task")) {
+    try (KeyedStore store = openStore(arguments[0])) {
       StateTable table = store.getTable("values", KeyedStore.NO_LIST);
       StateKey key = TieredStateFixture.createKey(0);
 

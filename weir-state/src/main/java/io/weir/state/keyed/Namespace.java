@@ -24,6 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class Namespace {
   private static final byte[] NO_VALUE = new byte[0];
 
+  /** The heap that is not available for the copies of a value. */
+  private static final long RESERVED_HEAP_BYTES = 48 << 20;
+
+  /** A read, a write and a concurrent upload have five copies of a value together. */
+  private static final long MAX_VALUE_BYTES =
+      Math.clamp(
+          (Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES) / 5,
+          ValueMerger.MAX_READ_BYTES,
+          1 << 30);
+
   final Manifest.NamespaceId id;
   final Layers layers;
   final DeltaLog.Owner ownBlobs = new DeltaLog.Owner();
@@ -364,10 +374,10 @@ final class Namespace {
       byte[] array,
       int offset,
       int length) {
-    if (length > ValueMerger.MAX_READ_BYTES) {
+    if (length > MAX_VALUE_BYTES) {
       throw new IllegalStateException(
-          "cannot write a value of table=%s with sizeBytes=%d: it exceeds maxValueBytes=%d, an eighth of the heap up to 1 GiB; raise --worker-memory, or update the job to store smaller values"
-              .formatted(id.table(), length, ValueMerger.MAX_READ_BYTES));
+          "cannot write a value of table=%s with sizeBytes=%d: it exceeds maxValueBytes=%d, which follows from the heap; raise --worker-memory, or update the job to store smaller values"
+              .formatted(id.table(), length, MAX_VALUE_BYTES));
     }
     UndoLog undoLog = ChangedEntries.containsEntry(address) ? null : openUndoLog();
     if (undoLog != null) {

@@ -262,8 +262,11 @@ public final class OutputChannel {
 
   private void queueBatch(long time, boolean canWait) {
     int recordsEnd = batch.getPosition();
-    appendFrontier(batch);
-    byte[] frame = batch.toByteArray();
+    // In the batch, a long frontier would enlarge the buffer of each channel for good.
+    int frontierLength = frontierChanged ? frontier.length : 0;
+    byte[] frame = Arrays.copyOf(batch.getArray(), recordsEnd + frontierLength);
+    System.arraycopy(frontier, 0, frame, recordsEnd, frontierLength);
+    frontierChanged = false;
     writeDataHeader(frame, time, recordsEnd);
     if (batch.getArray().length > 4 * maxBatchBytes) {
       batch = createBatch();

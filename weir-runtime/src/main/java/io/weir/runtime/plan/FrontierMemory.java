@@ -8,7 +8,7 @@ import io.weir.runtime.record.Origins;
  * for every partition. See journal/bugs/partition-frontiers-end-workers.md.
  */
 public final class FrontierMemory {
-  /** That of a hash table of longs which is half full. */
+  /** An entry in the channel's table, and its encoding in a frame. */
   private static final int OFFSET_BYTES = 32;
 
   private FrontierMemory() {}

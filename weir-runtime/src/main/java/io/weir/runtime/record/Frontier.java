@@ -2,7 +2,6 @@ package io.weir.runtime.record;
 
 import io.weir.api.io.ByteReader;
 import io.weir.api.io.ByteWriter;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * optionally the lowest stamp.
  */
 public final class Frontier {
-  private static final long ABSENT = -1;
+  private static final int ENCODED_ENTRY_BYTES = Integer.BYTES + Long.BYTES;
 
-  private final Long2LongHashMap offsets = new Long2LongHashMap(ABSENT);
+  private final OffsetTable offsets;
   private @Nullable Stamp stamp;
   private @Nullable ClockMark clockMark;
 
@@ -28,11 +27,19 @@ public final class Frontier {
     boolean testEntry(int origin, long offset);
   }
 
+  public Frontier() {
+    this(0);
+  }
+
+  private Frontier(int capacity) {
+    offsets = new OffsetTable(capacity);
+  }
+
   /**
    * Reads the offsets, the clock mark and the stamp, all optional, until the end of {@code input}.
    */
   public static Frontier readFrom(ByteReader input) {
-    var frontier = new Frontier();
+    var frontier = new Frontier(input.getRemaining() / ENCODED_ENTRY_BYTES);
     while (input.getRemaining() > 0) {
       int origin = input.readInt();
       if (origin == Origins.NONE) {
@@ -87,21 +94,22 @@ public final class Frontier {
 
   /** Returns true if there are no offsets. */
   public boolean isEmpty() {
-    return offsets.isEmpty();
+    return getOffsetCount() == 0;
   }
 
   public int getOffsetCount() {
-    return offsets.size();
+    return offsets.getEntryCount();
   }
 
   public long getOffset(int origin, long defaultOffset) {
-    return offsets.getOrDefault(origin, defaultOffset);
+    int index = offsets.findIndex(origin);
+    return index < 0 ? defaultOffset : offsets.getOffset(index);
   }
 
   /** Sets the entry of {@code origin} unless it is already lower. */
   public void lowerOffset(int origin, long offset) {
     if (origin != Origins.NONE && offset < getOffset(origin, Long.MAX_VALUE)) {
-      offsets.put(origin, offset);
+      offsets.putOffset(origin, offset);
     }
   }
 
@@ -112,7 +120,7 @@ public final class Frontier {
     }
     limits.forEachEntry(
         (origin, offset) -> {
-          if (offsets.containsKey(origin)) {
+          if (offsets.findIndex(origin) >= 0) {
             lowerOffset(origin, offset);
           }
         });
@@ -133,9 +141,8 @@ public final class Frontier {
   }
 
   public boolean anyEntryMatches(EntryPredicate predicate) {
-    for (Long2LongHashMap.KeyIterator origins = offsets.keySet().iterator(); origins.hasNext(); ) {
-      long origin = origins.nextValue();
-      if (predicate.testEntry((int) origin, offsets.get(origin))) {
+    for (int index = 0; index < getOffsetCount(); index++) {
+      if (predicate.testEntry(offsets.getOrigin(index), offsets.getOffset(index))) {
         return true;
       }
     }
@@ -143,7 +150,9 @@ public final class Frontier {
   }
 
   public void forEachEntry(EntryConsumer consumer) {
-    offsets.forEachLong((origin, offset) -> consumer.acceptEntry((int) origin, offset));
+    for (int index = 0; index < getOffsetCount(); index++) {
+      consumer.acceptEntry(offsets.getOrigin(index), offsets.getOffset(index));
+    }
   }
 
   private void lowerStamp(@Nullable Stamp limit) {

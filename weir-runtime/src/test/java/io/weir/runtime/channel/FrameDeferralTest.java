@@ -107,6 +107,17 @@ final class FrameDeferralTest {
   }
 
   @Test
+  void sendsAFrontierWithoutEnlargingTheBatch() {
+    int capacity = channel.getBatch().getArray().length;
+    var frontier = new byte[3 * BATCH_BYTES];
+    new Random(0).nextBytes(frontier);
+    channel.setFrontier(frontier);
+    assertThat(channel.flushProgress(0, OutputChannel.FlushMode.WITHIN_CREDIT)).isTrue();
+    assertThat(dataLink.forwardedFrames.remove()).endsWith(frontier);
+    assertThat(channel.getBatch().getArray().length).isEqualTo(capacity);
+  }
+
+  @Test
   void aDeferredFlushSendsTheTimeWithoutAWakeUp() {
     sendBatch(FrameDeferral.MAX_DELAY_NANOS, BATCH_BYTES);
     nowNanos += FrameDeferral.MAX_DELAY_NANOS / 2;

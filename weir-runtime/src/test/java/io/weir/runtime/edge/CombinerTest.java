@@ -13,6 +13,7 @@ import io.weir.codec.Codecs;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
 import io.weir.runtime.combine.Combiner;
+import io.weir.runtime.operator.KeyBatch;
 import io.weir.runtime.operator.RecordEncoder;
 import io.weir.runtime.operator.window.PaneAssigner;
 import io.weir.runtime.record.Times;
@@ -90,6 +91,20 @@ final class CombinerTest {
     assertThat(combiner.isCombining()).isFalse();
     combiner.prepareSnapshot(Times.UNKNOWN);
     assertThat(combiner.isCombining()).isFalse();
+  }
+
+  /** Each merge replaces the entry by a longer one, and a batch has up to 128 merges. */
+  @Test
+  void drainsTheTableWithinABatchOfGrowingAccumulators() {
+    Combiner combiner = createCombiner(MAX_BYTES, String::concat);
+    for (int index = 1; index < 2 * KeyBatch.MAX_SIZE; index++) {
+      var _ = combiner.addAccumulator("key", "", 0);
+    }
+    var _ = combiner.addAccumulator("key", "x".repeat(MAX_BYTES / 16), 0);
+    for (int index = 1; index < KeyBatch.MAX_SIZE; index++) {
+      var _ = combiner.addAccumulator("key", "x".repeat(100), 0);
+    }
+    assertThat(outputCount).isPositive();
   }
 
   private void addRun(Combiner combiner, int firstKey, int keyCount, int recordCount) {

@@ -8,6 +8,7 @@ import io.weir.api.Aggregation;
 import io.weir.api.EventTime;
 import io.weir.api.Job;
 import io.weir.api.SourceStream;
+import io.weir.api.WindowedStream;
 import io.weir.api.Windows;
 import io.weir.protocol.concurrent.Scheduler;
 import io.weir.runtime.TestTasks;
@@ -17,7 +18,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The key cache and the combiner of a window's edge hold a bounded number of bytes together. */
 final class HeldAccumulatorsTest {
@@ -30,10 +31,10 @@ final class HeldAccumulatorsTest {
 
   /** Short records first enable the cache, and let the combiner's batches grow. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-  void sendsLargeAccumulatorsThatFollowSmallOnes(int seed) {
+  @CsvSource({"0,true", "1,true", "2,true", "3,true", "4,true", "5,true", "0,false", "2,false"})
+  void sendsLargeAccumulatorsThatFollowSmallOnes(int seed, boolean isKeyed) {
     var random = new Random(seed);
-    OutputEdge edge = createEdge();
+    OutputEdge edge = createEdge(isKeyed);
     int keyCount = seed % 2 == 0 ? 100 : 100_000;
     for (int index = 0; index < 1000 * seed + 1; index++) {
       edge.getInput().accept(random.nextInt(100) + " ");
@@ -52,7 +53,7 @@ final class HeldAccumulatorsTest {
     }
   }
 
-  private static OutputEdge createEdge() {
+  private static OutputEdge createEdge(boolean isKeyed) {
     Job job =
         (graph, _) -> {
           SourceStream<String> lines =
@@ -61,9 +62,14 @@ final class HeldAccumulatorsTest {
                   TestTasks.createSource(),
                   EventTime.withinLogTime(_ -> 0L, Duration.ZERO, Duration.ZERO));
           lines.getRejects().discard();
-          lines
-              .keyBy(String.class, line -> line.substring(0, line.indexOf(' ')))
-              .window(Windows.tumbling(Duration.ofDays(1)))
+          var windows = Windows.tumbling(Duration.ofDays(1));
+          WindowedStream<?, String> windowed =
+              isKeyed
+                  ? lines
+                      .keyBy(String.class, line -> line.substring(0, line.indexOf(' ')))
+                      .window(windows)
+                  : lines.windowAll(windows);
+          windowed
               .aggregate(Aggregation.reduce(String.class, String::concat))
               .<String>process("joined", String.class, (_, text, context) -> context.emit(text))
               .writeTo("sink", TestTasks.createSink());

@@ -6,11 +6,52 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.weir.api.Job;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A broadcast join collects records for its lookups only up to a number of bytes. */
 final class BroadcastJoinBatchTest {
   private static final int LARGE_LENGTH = 100_000;
+
+  private static final AtomicInteger DECODED_COUNT = new AtomicInteger();
+
+  record CountedVersion(int key) {
+    CountedVersion {
+      DECODED_COUNT.incrementAndGet();
+    }
+  }
+
+  @Test
+  void decodesOneUncachedVersionAtATime() {
+    int keyCount = 1000;
+    Job job =
+        OperatorUpdateTest.createJob(
+            graph ->
+                readSources(graph, "left")
+                    .flatMap(
+                        Integer.class,
+                        (_, output) -> IntStream.range(0, keyCount).forEach(output::emit))
+                    .keyBy(Integer.class, key -> key)
+                    .<CountedVersion, String>joinBroadcast(
+                        "join",
+                        readSources(graph, "right")
+                            .map(
+                                CountedVersion.class,
+                                text -> new CountedVersion(Integer.parseInt(text)))
+                            .keyBy(Integer.class, CountedVersion::key),
+                        String.class,
+                        (_, _, output) -> output.emit("" + DECODED_COUNT.getAndSet(0))));
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      IntStream.range(0, keyCount).forEach(key -> driver.pipeInputAt("right", 0, 1000, "" + key));
+      driver.advanceLogTime("right", 10_000);
+      assertThat(driver.readOutput("output", String.class)).isEmpty();
+      DECODED_COUNT.set(0);
+      driver.pipeInputAt("left", 0, 2000, "record");
+      driver.finishInput();
+
+      assertThat(driver.readOutput("output", String.class)).hasSize(keyCount).containsOnly("1");
+    }
+  }
 
   @Test
   void holdsOneLargeRecordAfterManySmallOnes() {

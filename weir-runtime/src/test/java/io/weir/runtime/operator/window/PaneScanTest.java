@@ -17,12 +17,15 @@ import io.weir.state.memory.Entry;
 import io.weir.store.MemoryStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,10 +44,7 @@ final class PaneScanTest {
       throws IOException {
     var random = new Random(seed);
     try (var scheduler = new ThreadScheduler("test", 1);
-        KeyedStore store =
-            new StateBackend(new MemoryStore(() -> {}), directory, 1 << 28, 0, scheduler)
-                .openJob("job")
-                .openKeyedStore(KeyGroupRange.ALL, List.of(), "task")) {
+        KeyedStore store = openStore(directory, scheduler)) {
       List<StateTable> tables =
           List.of(
               store.getTable("left", Integer.MAX_VALUE),
@@ -81,6 +81,47 @@ final class PaneScanTest {
       }
       assertThat(expectedIds).isEmpty();
     }
+  }
+
+  /** Of 40 panes with large entries, only those within the budget keep their first cursor. */
+  @Test
+  void keepsTheCursorsOfLargeEntriesOnlyWithinTheBudget(@TempDir Path directory)
+      throws IOException {
+    int paneCount = 40;
+    try (var scheduler = new ThreadScheduler("test", 1);
+        KeyedStore store = openStore(directory, scheduler)) {
+      StateTable table = store.getTable("values", KeyedStore.NO_LIST);
+      for (int pane = 0; pane < paneCount; pane++) {
+        table.putValue(pane, createKey(0), new byte[MAX_ELEMENT_BYTES], 0, MAX_ELEMENT_BYTES);
+      }
+      var openCount = new AtomicInteger();
+      InvocationHandler counter =
+          (_, method, arguments) -> {
+            openCount.addAndGet(method.getName().equals("openPartCursor") ? 1 : 0);
+            return method.invoke(table, arguments);
+          };
+      var countedTable =
+          (StateTable)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {StateTable.class}, counter);
+      Panes panes = createStub(Panes.class, Map.of("loadEntry", true));
+
+      // A cursor has four copies of its entry, so ten of them fit.
+      var scan =
+          new PaneScan(
+              List.of(countedTable), panes, new Window(0, paneCount), null, 40 * MAX_ELEMENT_BYTES);
+      openCount.set(0);
+
+      assertThat(scan.loadNextKey()).isNotNull();
+      assertThat(openCount).hasValue(paneCount - 10);
+    }
+  }
+
+  private static KeyedStore openStore(Path directory, ThreadScheduler scheduler)
+      throws IOException {
+    return new StateBackend(new MemoryStore(() -> {}), directory, 1 << 28, 0, scheduler)
+        .openJob("job")
+        .openKeyedStore(KeyGroupRange.ALL, List.of(), "task");
   }
 
   private Object loadIds(ByteReader list) {

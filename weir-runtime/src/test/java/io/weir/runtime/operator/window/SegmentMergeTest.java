@@ -162,6 +162,12 @@ final class SegmentMergeTest {
   private long countReadBytes(int segmentCount) {
     readBytes = 0;
     SegmentMerge merge = createMerge(createOverlappingSegments(segmentCount), 4096);
+    long previousBytes;
+    do {
+      previousBytes = readBytes;
+    } while (!merge.seekRecord(0));
+    // The first record needs a block of each run, and the next one of its own run at most.
+    assertThat(readBytes - previousBytes).as("bytes in the buffer").isLessThan(2 * 4096);
     for (int index = 0; index < merge.countRecords(); index++) {
       assertThat(readValue(merge, index)).hasSize(Integer.BYTES);
     }

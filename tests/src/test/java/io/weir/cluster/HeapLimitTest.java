@@ -46,13 +46,13 @@ final class HeapLimitTest {
   @Test
   void firesManyListsThatAreEachBelowTheLimit() throws Exception {
     writeRows("input/0.csv", 160, index -> new Row(index * 3000L, index / 10, 0, 400, 1000));
-    assertThat(runJob(Shape.SLIDING_LIST, "192m", "").path("errors")).isEmpty();
+    checkNoFailure(runJob(Shape.SLIDING_LIST, "192m", ""));
   }
 
   @Test
   void firesManyPanesWithLargeAccumulators() throws Exception {
     writeRows("input/0.csv", 64, index -> new Row(index * 1000L, index, 0, 1, 1_000_000));
-    assertThat(runJob(Shape.SLIDING_ITEM, "192m", "").path("errors")).isEmpty();
+    checkNoFailure(runJob(Shape.SLIDING_ITEM, "192m", ""));
   }
 
   @Test
@@ -61,8 +61,7 @@ final class HeapLimitTest {
         "input/0.csv",
         1200,
         index -> new Row(index * 500L, 0, 0, index % 2 * 99 + 1, index % 2 * 1000));
-    assertThat(runJob(Shape.EXPIRING_LIST, "256m", "").path("errors").findValuesAsText("message"))
-        .noneMatch(message -> message.contains(LIST_LIMIT));
+    checkNoFailure(runJob(Shape.EXPIRING_LIST, "256m", ""));
   }
 
   @Test
@@ -81,13 +80,13 @@ final class HeapLimitTest {
   @Test
   void survivesLargeAccumulatorsAfterASmallOne() throws Exception {
     writeRows("input/0.csv", 1000, index -> new Row(index, index, 0, 1, index == 0 ? 10 : 400_000));
-    runJob(Shape.LATEST_ITEM, "256m", "");
+    checkNoFailure(runJob(Shape.LATEST_ITEM, "256m", ""));
   }
 
   @Test
   void survivesABurstOfSmallFrames() throws Exception {
     writeRows("input/0.csv", 2, index -> new Row(index, 0, 1, 1_000_000, 250));
-    runJob(Shape.CALLS, "192m", "");
+    checkNoFailure(runJob(Shape.CALLS, "192m", ""));
   }
 
   @Test
@@ -96,7 +95,7 @@ final class HeapLimitTest {
     writeRows("versions/0.csv", 1, _ -> new Row(0, 0, 0, 0, 0));
     writeRows(
         "tariffs/0.csv", 20_000, index -> new Row(index, 0, 0, 0, index == 19_999 ? 20_000 : 0));
-    runJob(Shape.DELAYED_BROADCAST, "192m", "");
+    checkNoFailure(runJob(Shape.DELAYED_BROADCAST, "192m", ""));
   }
 
   @Test
@@ -154,8 +153,14 @@ final class HeapLimitTest {
     writeRows("input/0.csv", 2000, index -> new Row(index, 0, 1, 1000, 20));
     try (var postgres = new PostgresServer()) {
       postgres.executeSql("CREATE TABLE items (key int, text text)");
-      runJob(Shape.TABLE, "128m", " --param url=" + postgres.getUrl());
+      checkNoFailure(runJob(Shape.TABLE, "128m", " --param url=" + postgres.getUrl()));
     }
+  }
+
+  /** A refusal or a failure would also leave the worker alive. */
+  private static void checkNoFailure(JsonNode status) {
+    assertThat(status.path("refusal").asText()).isEmpty();
+    assertThat(status.path("errors")).isEmpty();
   }
 
   /** Returns the job's status once it has ended or failed, or after {@link #OBSERVATION_TIME}. */

@@ -2,6 +2,7 @@ package io.weir.connector.file;
 
 import static java.util.Objects.requireNonNull;
 
+import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.PartitionProbe;
 import io.weir.api.connector.SourceOutput;
 import io.weir.api.connector.SourceReader;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,9 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private static final long LISTING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REQUESTED_LISTING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** The readers of the previous attempt close only after their current call. */
+  private static final Duration BUDGET_TIMEOUT = Duration.ofSeconds(10);
+
   private final FileSource<T> source;
   private final Runnable wakeUp;
   private final ArrayDeque<FilePartition<T>> partitions = new ArrayDeque<>();
@@ -42,6 +47,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private final int blockBytes;
   private final ParserCache parsers;
   private final FollowedFileBudget budget;
+  private final Duration budgetTimeout;
   private List<Path> files = List.of();
   private String nestedFile = "";
   private @Nullable FileTime checkedModifiedTime;
@@ -49,10 +55,13 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private @Nullable CompletableFuture<Integer> requestedCount;
   private long listingNanos = System.nanoTime() - LISTING_INTERVAL_NANOS;
 
-  FileReader(FileSource<T> source, long memoryBytes, FollowedFileBudget budget, Runnable wakeUp) {
+  FileReader(
+      FileSource<T> source, ConnectorContext context, FollowedFileBudget budget, Runnable wakeUp) {
     this.budget = budget;
-    blockBytes = BlockReader.selectBlockBytes(memoryBytes);
-    parsers = new ParserCache(memoryBytes / 2);
+    // A warm-up runs beside the readers of an attempt, which do not close for it.
+    budgetTimeout = context.attempt() == 0 ? Duration.ZERO : BUDGET_TIMEOUT;
+    blockBytes = BlockReader.selectBlockBytes(context.memoryBytes());
+    parsers = new ParserCache(context.memoryBytes() / 2);
     this.source = source;
     this.wakeUp = wakeUp;
   }
@@ -195,7 +204,8 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   private FilePartition<T> openPartition(int index, long startOffset, String logIdentity) {
     var file = new TextFile(getFile(index), source.following);
     if (source.following) {
-      budget.reserveFiles(this, files.getLast(), files.size(), partitions.size() + 1);
+      budget.reserveFiles(
+          this, files.getLast(), files.size(), partitions.size() + 1, budgetTimeout);
     }
     var partition =
         new FilePartition<>(index, file, source.format, startOffset, logIdentity, blockBytes);
@@ -256,7 +266,7 @@ final class FileReader<T extends Record> implements SourceReader<T> {
       }
     }
     if (source.following) {
-      budget.reserveFiles(this, listed.getLast(), listed.size(), partitions.size());
+      budget.reserveFiles(this, listed.getLast(), listed.size(), partitions.size(), budgetTimeout);
       rotationDetector.checkFiles(listed);
     }
     // The partitions refer to the known paths, so equal new ones would double their heap.

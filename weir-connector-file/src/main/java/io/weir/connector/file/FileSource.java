@@ -162,7 +162,7 @@ public final class FileSource<T extends Record> implements Source<T> {
 
   @Override
   public SourceReader<T> createReader(ConnectorContext context, Runnable wakeUp) {
-    return new FileReader<>(this, context.memoryBytes(), FollowedFileBudget.PROCESS, wakeUp);
+    return new FileReader<>(this, context, FollowedFileBudget.PROCESS, wakeUp);
   }
 
   /** Lists the input. The result {@code knownFiles} of an earlier call can spare a second read. */

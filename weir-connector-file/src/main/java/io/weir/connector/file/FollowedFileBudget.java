@@ -1,6 +1,7 @@
 package io.weir.connector.file;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.WeakHashMap;
 
@@ -20,6 +21,8 @@ final class FollowedFileBudget {
 
   /** In the file's own task: its position, fingerprint, log time and report. */
   private static final int OPEN_FILE_BYTES = 1400;
+
+  private static final long POLL_INTERVAL_MILLIS = 20;
 
   private final long maxBytes;
 
@@ -43,16 +46,14 @@ final class FollowedFileBudget {
 
   /**
    * Replaces the reservation of {@code reader}. Throws an IllegalStateException, and leaves it
-   * none, if that exceeds the budget.
+   * none, if that still exceeds the budget after {@code timeout}.
    */
-  synchronized void reserveFiles(Object reader, Path lastFile, int listedCount, int openCount) {
+  synchronized void reserveFiles(
+      Object reader, Path lastFile, int listedCount, int openCount, Duration timeout) {
     long requiredBytes =
         listedCount * estimateListedBytes(lastFile) + (long) openCount * OPEN_FILE_BYTES;
     releaseFiles(reader);
-    if (usedBytes + requiredBytes > maxBytes) {
-      usedBytes = bytesByReader.values().stream().mapToLong(Long::longValue).sum();
-    }
-    if (usedBytes + requiredBytes > maxBytes) {
+    if (requiredBytes > maxBytes || !awaitFreeBytes(requiredBytes, timeout)) {
       throw new IllegalStateException(
           "directory=%s has fileCount=%d, and the files that this worker follows exceed maxHeapBytes=%d: raise --worker-memory, or spread the source over more workers"
               .formatted(lastFile.getParent(), listedCount, maxBytes));
@@ -64,6 +65,28 @@ final class FollowedFileBudget {
   synchronized void releaseFiles(Object reader) {
     Long reservedBytes = bytesByReader.remove(reader);
     usedBytes -= reservedBytes == null ? 0 : reservedBytes;
+  }
+
+  /** Returns false if {@code requiredBytes} are not free in time. */
+  private boolean awaitFreeBytes(long requiredBytes, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (usedBytes + requiredBytes > maxBytes) {
+      usedBytes = bytesByReader.values().stream().mapToLong(Long::longValue).sum();
+      if (usedBytes + requiredBytes <= maxBytes) {
+        break;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      try {
+        // The collection of an unclosed reader sends no notification.
+        wait(POLL_INTERVAL_MILLIS);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
+    }
+    return true;
   }
 
   private static long estimateListedBytes(Path path) {

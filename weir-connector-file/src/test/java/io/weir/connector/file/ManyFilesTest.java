@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.weir.api.connector.ConnectorContext;
 import io.weir.api.connector.SourceReader;
 import io.weir.testing.connector.RecordingOutput;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +82,9 @@ final class ManyFilesTest {
     Files.writeString(getFile(0), HEADER + "1;2\n".repeat(50_000));
     var source = FileSource.readOnce(directory, FileFormat.ofCsv(Sale.class));
     var output = new RecordingOutput<Sale>();
-    try (var reader = new FileReader<>(source, memoryBytes, FollowedFileBudget.PROCESS, () -> {})) {
+    try (var reader =
+        new FileReader<>(
+            source, createContext(1, memoryBytes), FollowedFileBudget.PROCESS, () -> {})) {
       reader.addPartition(0, SourceReader.EARLIEST_OFFSET);
       for (int earlierCount = 0; reader.pollRecords(output); earlierCount = output.entries.size()) {
         assertThat(4 * (output.entries.size() - earlierCount))
@@ -108,9 +112,36 @@ final class ManyFilesTest {
         .withMessageContaining("more than maxFileCount=29");
   }
 
+  @Test
+  void waitsForTheReaderOfThePreviousAttempt() throws Exception {
+    for (int index = 0; index < FILE_COUNT; index++) {
+      Files.writeString(getFile(index), HEADER);
+    }
+    var budget = new FollowedFileBudget(FILE_COUNT * 3000);
+    SourceReader<Sale> previous = openReader(budget, 1);
+    var next = new FutureTask<>(() -> openReader(budget, 2));
+    Thread thread = Thread.ofPlatform().start(next);
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.sleep(1);
+    }
+    assertThat(next).isNotDone();
+
+    previous.close();
+    next.get().close();
+  }
+
+  private static ConnectorContext createContext(int attempt, long memoryBytes) {
+    return new ConnectorContext("job", "job-1", 1, attempt, "input", memoryBytes);
+  }
+
+  /** Opens the reader of a warm-up, which does not wait for the budget. */
   private SourceReader<Sale> openReader(FollowedFileBudget budget) {
+    return openReader(budget, 0);
+  }
+
+  private SourceReader<Sale> openReader(FollowedFileBudget budget, int attempt) {
     var source = FileSource.followFiles(directory, FileFormat.ofCsv(Sale.class));
-    var reader = new FileReader<>(source, 0, budget, () -> {});
+    var reader = new FileReader<>(source, createContext(attempt, 0), budget, () -> {});
     for (int index = 0; index < FILE_COUNT; index++) {
       reader.addPartition(index, SourceReader.EARLIEST_OFFSET);
     }

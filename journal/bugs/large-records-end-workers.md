@@ -8,7 +8,7 @@
 - **Measured.** Eight records through a stateful function, a stateless one, and straight to a keyed and an unkeyed sink, on one worker with 2 threads: all finish with 66 MB on `2g`, and with 41 MB on `1g`. Without the refusal, all ended a `1g` worker with 55 MB.
 - **Failed attempt.** An eighth of the heap was too much at `96m`, where 16 MiB are fixed: records of 1.9 MB ended the worker when two were processed at once. Below about `384m`, the limit and the budget are a seventh of the heap above that. Records of 0.9, 1.4 and 2.2 MB then finished.
 - **Test.** `HeapLimitTest`, `LargeRecordOrderTest`, `RecordLimitTest` and `ChannelRestoreTest.sendsALargeRecordAloneAndInFragments`.
-- **Cost.** In release 0.4.0, a function that only read the length took 41 MB on `1g`, and not 55 MB. A record between those sizes may have passed, and is now refused. The publications of chunks above 3 MiB wait for each other within a job, also across sinks.
+- **Cost.** In release 0.4.0, a function that only read the length took 41 MB on `1g`, and not 55 MB. A record between those sizes may have passed, and is now refused. On `96m`, single records of up to 4.0 MB passed and 4.6 MB ended the worker; the limit is now 2.2 MB. The publications of chunks above 3 MiB wait for each other [within a sink](blocked-sink-delays-other-sinks.md).
   Seconds for a job with a stateful function on a `2g` worker, in three alternating runs on four reserved cores of a shared machine:
 
   | records | release 0.4.0 | with the fix |

@@ -59,6 +59,7 @@ public final class HeapLimitJob implements Job {
     Path directory = Path.of(parameters.getString("directory"));
     Shape shape = Shape.valueOf(parameters.getString("shape"));
     graph.setCheckpointInterval(Duration.ofSeconds(5));
+    String prefix = parameters.getString("text", "latin").equals("latin") ? "" : "ł";
     DataStream<Item> items =
         readInput(graph, directory, shape)
             .flatMap(
@@ -66,7 +67,8 @@ public final class HeapLimitJob implements Job {
                 (row, output) -> {
                   for (int index = 0; index < row.itemCount(); index++) {
                     output.emit(
-                        new Item(row.key() + index * row.keyStep(), "x".repeat(row.length())));
+                        new Item(
+                            row.key() + index * row.keyStep(), prefix + "x".repeat(row.length())));
                   }
                 });
     if (shape == Shape.TABLE) {

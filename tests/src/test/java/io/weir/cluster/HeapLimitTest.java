@@ -157,6 +157,19 @@ final class HeapLimitTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(
+      value = "records-near-limit-end-worker",
+      message = EXHAUSTED_HEAP,
+      timingDependent = true)
+  void survivesLargeRowsWithACharacterBeyondLatin1() throws Exception {
+    writeLargeRecords(20_000_000);
+    try (var postgres = new PostgresServer()) {
+      postgres.executeSql("CREATE TABLE items (key int, text text)");
+      runJob(Shape.TABLE, "512m", " --param text=unicode --param url=" + postgres.getUrl());
+    }
+  }
+
   /** A refusal or a failure would also leave the worker alive. */
   private static void checkNoFailure(JsonNode status) {
     assertThat(status.path("refusal").asText()).isEmpty();

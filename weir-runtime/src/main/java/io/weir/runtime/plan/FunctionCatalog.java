@@ -9,6 +9,8 @@ import io.weir.runtime.upgrade.FunctionRules;
 import io.weir.runtime.upgrade.KeyFingerprint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link Retention} entries that describe a graph's key functions and timers. */
@@ -24,7 +26,7 @@ final class FunctionCatalog {
       var states = new ArrayList<>(planned.states());
       for (Node node : graph.getVertices().get(index).nodes()) {
         if (!node.inputs().isEmpty() && node.inputs().getFirst().key() != null) {
-          states.addAll(listEntries(node));
+          states.addAll(listEntries(node, previous));
         }
       }
       vertices.add(planned.withStates(states));
@@ -35,15 +37,18 @@ final class FunctionCatalog {
     return plan.withVertices(vertices);
   }
 
-  private static List<JobPlan.StateSchema> listEntries(Node node) {
+  private static List<JobPlan.StateSchema> listEntries(Node node, @Nullable JobPlan previous) {
     var entries = new ArrayList<JobPlan.StateSchema>();
     for (int port = 0; port < PhysicalGraph.countPorts(node); port++) {
+      String name = Retention.KEY_FUNCTION_PREFIX + StateCatalog.getInputName(node, port);
       entries.add(
           Retention.createEntry(
-              Retention.KEY_FUNCTION_PREFIX + StateCatalog.getInputName(node, port),
+              name,
               storesByKey(node, port)
                   ? KeyFingerprint.describeFunction(
-                      StateCatalog.getInput(node, port).type(), StateCatalog.getKey(node, port))
+                      StateCatalog.getInput(node, port).type(),
+                      StateCatalog.getKey(node, port),
+                      findPreviousValues(previous, name))
                   : List.of()));
     }
     if (node.operation() instanceof Operation.ProcessKeys<?, ?, ?> process
@@ -51,6 +56,15 @@ final class FunctionCatalog {
       entries.add(Retention.createEntry(Retention.EVENT_TIME_TIMERS, List.of()));
     }
     return entries;
+  }
+
+  private static List<String> findPreviousValues(@Nullable JobPlan previous, String name) {
+    return Stream.ofNullable(previous)
+        .flatMap(plan -> plan.vertices().stream())
+        .map(vertex -> Retention.findValues(vertex, name))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(List.of());
   }
 
   /** The other keys only spread records over tasks, or look up the versions of a temporal join. */

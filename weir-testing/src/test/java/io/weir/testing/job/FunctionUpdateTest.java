@@ -13,6 +13,7 @@ import io.weir.api.Windows;
 import io.weir.api.function.ProcessContext;
 import io.weir.api.function.ProcessFunction;
 import io.weir.api.state.ValueSpec;
+import io.weir.runtime.upgrade.SampleCalls;
 import io.weir.testing.ExpectedFailure;
 import io.weir.testing.job.JobTestDriverTest.UnreachableSink;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -235,15 +237,40 @@ final class FunctionUpdateTest {
   }
 
   @Test
-  @ExpectedFailure(value = "key-sample-hangs-planning", message = "the end of the planning")
-  void plansAKeyFunctionThatNeverReturnsForASample() throws InterruptedException {
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void plansAKeyFunctionThatNeverReturnsForASample() {
     var key = new CompletableFuture<Long>();
-    Job job = createCount("count", order -> order.equals(ORDER) ? order.shop() : key.join());
-    Thread planner = Thread.ofPlatform().start(() -> new JobTestDriver(job, Map.of()).close());
-    boolean ended = planner.join(Duration.ofSeconds(2));
+    Job job = createCount("count", order -> order.shop() < 1_000 ? order.shop() : key.join());
+    try (var driver = new JobTestDriver(job, Map.of())) {
+      driver.pipeInput("orders", ORDER);
+      driver.updateJob(job, Map.of());
+      driver.updateJob(job, Map.of());
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> driver.updateJob(createCount("count", Order::customer), Map.of()))
+          .withMessageContaining("[record.shop], and now reads [record.customer]");
+      driver.pipeInput("orders", ORDER);
+      assertThat(driver.readOutput("output", String.class)).containsExactly("2 1", "2 2");
+      assertThat(key.getNumberOfDependents()).as("the blocked calls").isOne();
+    } finally {
+      key.complete(0L);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(value = "key-sample-hangs-planning", message = "the end of the thread")
+  void endsTheThreadOfACallThatIgnoresItsTimeout() throws InterruptedException {
+    var thread = new CompletableFuture<Thread>();
+    var key = new CompletableFuture<Long>();
+    var calls = new SampleCalls(Duration.ofMillis(100));
+    calls.runTask(
+        () -> {
+          calls.startCall();
+          thread.complete(Thread.currentThread());
+          key.join();
+        });
+    boolean ended = thread.join().join(Duration.ofMillis(100));
     key.complete(0L);
-    planner.join();
-    assertThat(ended).as("the end of the planning").isTrue();
+    assertThat(ended).as("the end of the thread").isTrue();
   }
 
   @Test

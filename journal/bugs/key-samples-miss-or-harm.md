@@ -14,7 +14,7 @@ The generated strings have only digits, so `id.split("-")[0]` and `id.split("-")
 | question | options | choice |
 | --- | --- | --- |
 | where the records come from | each checkpoint; the log | The log. Checkpoints would keep records beyond their time to live, and only a task could compare them, after the update was accepted. |
-| which code maps them | the former JAR; the new one; both | The new one, since the update may replace code that a record ends. The former key function gets them through the codec. So a normalization may move from the key function to a map. The reverse move is refused, and the option then loses nothing. |
+| which code maps them | the former JAR; the new one; both | The new one, since the update may replace code that a record ends. The former key function gets them through the codec. So a normalization may move from the key function to a map. The former maps and filters take [only a record whose keys differ](upstream-change-refuses-equal-keys.md). |
 | which records | the newest; the first | The first from the job's start. The newest may be unread ones of a new format, for which the update extends its function. |
 
 - **Test.** In `FunctionUpdateTest`, `refusesExactlyTheKeyFunctionsThatDifferOnRealRecords` and the two tests after it.

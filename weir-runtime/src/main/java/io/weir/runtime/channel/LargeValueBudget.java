@@ -4,6 +4,7 @@ import io.weir.state.Blob;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ public final class LargeValueBudget {
   private final Map<String, LargeValueBudget> budgetsBySink = new ConcurrentHashMap<>();
   private final int maxBytes;
   private final Semaphore freeBytes;
+
+  /** Held by the one action that may wait for {@code freeBytes} while its value grows. */
+  private final ReentrantLock extensionLock = new ReentrantLock(true);
 
   public LargeValueBudget(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -81,8 +85,8 @@ public final class LargeValueBudget {
 
   /**
    * Like {@link #reserveBytes}, for a value that is read in parts and has reached {@code
-   * valueBytes}. The action holds those parts while it waits, so it waits only once, for the whole
-   * budget, and no other value starts to grow meanwhile.
+   * valueBytes}. An action holds those parts while it waits, so after its first wait no other value
+   * grows until {@link #finishExtension} or the end of the action.
    */
   public static void extendReservation(int valueBytes) {
     if (valueBytes < MIN_VALUE_BYTES) {
@@ -94,10 +98,23 @@ public final class LargeValueBudget {
       return;
     }
     int addedBytes = Math.min(valueBytes, budget.maxBytes) - reservation.byteCount;
-    if (!budget.freeBytes.hasQueuedThreads() && budget.freeBytes.tryAcquire(addedBytes)) {
+    boolean holdsLock = budget.extensionLock.isHeldByCurrentThread();
+    if ((holdsLock || !budget.hasWaitingActions()) && budget.freeBytes.tryAcquire(addedBytes)) {
       reservation.byteCount += addedBytes;
-    } else {
-      reserveBytes(Integer.MAX_VALUE);
+      return;
+    }
+    if (!holdsLock) {
+      budget.releaseBytes(reservation);
+      budget.extensionLock.lock();
+    }
+    reserveBytes(valueBytes);
+  }
+
+  /** Follows the last part of a value, and lets other values grow. The reservation stays. */
+  public static void finishExtension() {
+    LargeValueBudget budget = RESERVATION.get().budget;
+    if (budget != null && budget.extensionLock.isHeldByCurrentThread()) {
+      budget.extensionLock.unlock();
     }
   }
 
@@ -131,9 +148,16 @@ public final class LargeValueBudget {
     try {
       action.run();
     } finally {
+      finishExtension();
       reservation.budget = null;
       releaseBytes(reservation);
     }
+  }
+
+  private boolean hasWaitingActions() {
+    return extensionLock.isLocked()
+        || extensionLock.hasQueuedThreads()
+        || freeBytes.hasQueuedThreads();
   }
 
   private void releaseBytes(Reservation reservation) {

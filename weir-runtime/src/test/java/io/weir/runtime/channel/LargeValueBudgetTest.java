@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,32 @@ final class LargeValueBudgetTest {
     }
   }
 
+  /** The actions end only once all have read their values, which fit the budget together. */
+  @Test
+  void runsActionsConcurrentlyAfterTheyHaveWaited() throws Exception {
+    int actionCount = 8;
+    var readCount = new Phaser(actionCount);
+    Runnable action =
+        () -> {
+          readParts(2);
+          readCount.arriveAndAwaitAdvance();
+        };
+    var threads = new ArrayList<Thread>();
+    budget.runAction(
+        () -> {
+          LargeValueBudget.reserveBytes(MAX_BYTES);
+          for (int index = 0; index < actionCount; index++) {
+            threads.add(Thread.ofPlatform().daemon().start(() -> budget.runAction(action)));
+            while (threads.getLast().getState() != Thread.State.WAITING) {
+              LockSupport.parkNanos(100_000);
+            }
+          }
+        });
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
   @Test
   void admitsAValueAboveTheBudgetAfterAFailedAction() {
     for (int index = 0; index < 2; index++) {
@@ -89,6 +116,8 @@ final class LargeValueBudgetTest {
       assertThat(usedBytes.addAndGet(1 << 20)).isLessThanOrEqualTo(3L * MAX_BYTES);
       LockSupport.parkNanos(100_000);
     }
+    LargeValueBudget.finishExtension();
+    LockSupport.parkNanos(100_000);
     usedBytes.addAndGet(-((long) partCount << 20));
   }
 

@@ -82,10 +82,11 @@ final class StateAccess<V> {
     if (deferred != null) {
       return readEntry(namespace, key);
     }
-    return table.readList(
-            namespace, key, record.timestamp, LargeValueBudget::extendReservation, clearBuffer())
-        ? readBuffer()
-        : null;
+    boolean found =
+        table.readList(
+            namespace, key, record.timestamp, LargeValueBudget::extendReservation, clearBuffer());
+    LargeValueBudget.finishExtension();
+    return found ? readBuffer() : null;
   }
 
   /** {@code index} identifies this state in {@code writes}. Null ends the deferral. */

@@ -115,9 +115,13 @@ public final class PaneTable {
   }
 
   private boolean readValue(StateTable table, long namespace, StateKey key, ByteWriter value) {
-    return holdsLists
-        ? table.readList(namespace, key, Times.UNKNOWN, LargeValueBudget::extendReservation, value)
-        : table.getValue(namespace, key, value);
+    if (!holdsLists) {
+      return table.getValue(namespace, key, value);
+    }
+    boolean found =
+        table.readList(namespace, key, Times.UNKNOWN, LargeValueBudget::extendReservation, value);
+    LargeValueBudget.finishExtension();
+    return found;
   }
 
   /** Merges into each key's value on one level. Unpacking yields the key's others. */

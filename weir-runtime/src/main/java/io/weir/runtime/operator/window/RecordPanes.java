@@ -40,7 +40,7 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     @Override
-    public long finishKey(StateKey key) {
+    long prepareCalls(StateKey key) {
       return 1;
     }
 
@@ -256,7 +256,7 @@ abstract sealed class RecordPanes implements Panes {
     }
 
     @Override
-    public long finishKey(StateKey key) {
+    long prepareCalls(StateKey key) {
       if (loaded.get(0).isEmpty() || loaded.get(1).isEmpty()) {
         return 0;
       }
@@ -396,6 +396,15 @@ abstract sealed class RecordPanes implements Panes {
     LargeValueBudget.extendReservation((int) sizeBytes);
     loaded.get(port).add(copyRecords(port, list));
   }
+
+  @Override
+  public final long finishKey(StateKey key) {
+    LargeValueBudget.finishExtension();
+    return prepareCalls(key);
+  }
+
+  /** Like {@link #finishKey}. */
+  abstract long prepareCalls(StateKey key);
 
   /** Returns the elements of {@code list} that are records. */
   byte[] copyRecords(int port, ByteReader list) {

@@ -8,8 +8,8 @@ import io.weir.runtime.record.Origins;
  * for every partition. See journal/bugs/partition-frontiers-end-workers.md.
  */
 public final class FrontierMemory {
-  /** An entry in the channel's table, and its encoding in a frame. */
-  private static final int OFFSET_BYTES = 32;
+  /** An entry in the channel's table, and its encoding in two frames. */
+  private static final int OFFSET_BYTES = 18 + 2 * 12;
 
   private FrontierMemory() {}
 

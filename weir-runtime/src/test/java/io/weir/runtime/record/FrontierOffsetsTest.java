@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FrontierOffsetsTest {
-  /** The limit of a plan counts 32 bytes for each offset, of which a frame takes 12. */
+  /** The limit of a plan counts 42 bytes for each offset, of which two frames take 24. */
   @ParameterizedTest
   @ValueSource(ints = {1000, 1400, 2700, 65_536})
   void readsAnOffsetIntoAtMostTwentyBytes(int offsetCount) {

@@ -2,11 +2,13 @@ package io.weir.connector.kafka;
 
 import static io.weir.connector.kafka.TestKafka.getResult;
 import static io.weir.connector.kafka.TestKafka.waitUntil;
+import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
 import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE_CONFIGS;
 import static org.apache.kafka.common.acl.AclOperation.READ;
 import static org.apache.kafka.common.acl.AclOperation.WRITE;
+import static org.apache.kafka.common.config.TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG;
 import static org.apache.kafka.common.resource.ResourceType.GROUP;
 import static org.apache.kafka.common.resource.ResourceType.TOPIC;
 import static org.apache.kafka.common.resource.ResourceType.TRANSACTIONAL_ID;
@@ -33,6 +35,7 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -53,6 +56,8 @@ final class PermissionTest {
   private static TestKafka kafka;
 
   private final String topic = kafka.createTopic(1);
+  private final String progressTopic =
+      TopicNames.createName("weir-progress", "job", "sink", "1", topic);
   private final Map<String, String> parameters =
       Map.of(
           "bootstrap-servers",
@@ -83,6 +88,8 @@ final class PermissionTest {
                     LOGIN + "user_weir=secret;",
                     "authorizer.class.name",
                     StandardAuthorizer.class.getName(),
+                    UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG,
+                    "true",
                     "super.users",
                     "User:ANONYMOUS"));
   }
@@ -129,22 +136,22 @@ final class PermissionTest {
   @Test
   void createsTheProgressTopicAndPublishes() throws IOException {
     assertPublishesTwice();
+    waitForDisabledUncleanElections();
   }
 
-  /** The output's settings are unknown, so they must not count as Kafka's defaults. */
+  /** The output's settings are unknown, so it may have disabled the broker's unclean elections. */
   @Test
-  void keepsTheSettingsOfAProgressTopicWhoseOutputCannotBeDescribed() throws IOException {
-    String name = TopicNames.createName("weir-progress", "job", "sink", "1", topic);
-    var configuration =
-        Map.of("cleanup.policy", "compact", "unclean.leader.election.enable", "true");
+  void disablesUncleanElectionsOfAProgressTopicWhoseOutputCannotBeDescribed() throws IOException {
+    var configuration = Map.of("cleanup.policy", "compact");
     getResult(
         kafka
             .admin
-            .createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(configuration)))
+            .createTopics(List.of(new NewTopic(progressTopic, 1, (short) 1).configs(configuration)))
             .all());
-    grantPermissions(TOPIC, name, DESCRIBE_CONFIGS);
+    grantPermissions(TOPIC, progressTopic, DESCRIBE_CONFIGS, ALTER_CONFIGS);
 
     assertPublishesTwice();
+    waitForDisabledUncleanElections();
   }
 
   @Test
@@ -180,6 +187,18 @@ final class PermissionTest {
       }
     }
     assertThat(kafka.readCommitted(topic)).extracting(ConsumerRecord::value).isEqualTo(expected);
+  }
+
+  private void waitForDisabledUncleanElections() {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, progressTopic);
+    waitUntil(
+        UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG + "=false",
+        () ->
+            getResult(kafka.admin.describeConfigs(List.of(resource)).all())
+                .get(resource)
+                .get(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)
+                .value()
+                .equals("false"));
   }
 
   /** A {@code name} that ends with a point is a prefix. */

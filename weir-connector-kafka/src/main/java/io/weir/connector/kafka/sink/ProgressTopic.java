@@ -123,6 +123,10 @@ final class ProgressTopic {
     preferred.keySet().retainAll(List.of(MIN_IN_SYNC_REPLICAS_CONFIG));
     preferred.put(SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
     preferred.put(MIN_COMPACTION_LAG_MS_CONFIG, Long.toString(COMPACTION_LAG_MILLIS));
+    if (output.configuration().isEmpty()) {
+      // The output may have disabled the broker's unclean elections.
+      preferred.put(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    }
     preferred.putAll(required);
     boolean exists = client.fetchMetadata(name).errors().isEmpty();
     int replicaCount = exists ? output.getReplicaCount() : fetchTargetReplicaCount(client, output);
@@ -144,8 +148,11 @@ final class ProgressTopic {
     if (actual.getOrDefault(CLEANUP_POLICY_CONFIG, "").contains(CLEANUP_POLICY_DELETE)) {
       corrections.put(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT);
     }
+    if (allowsUncleanElection(progress) && !allowsUncleanElection(output)) {
+      corrections.put(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    }
     if (output.configuration().isEmpty()) {
-      // Without DescribeConfigs, the output's settings are unknown, and need not be the defaults.
+      // Without DescribeConfigs, the output's min.insync.replicas is unknown, and need not be 1.
       return corrections;
     }
     int minInSyncCount = output.getInt(MIN_IN_SYNC_REPLICAS_CONFIG, 1);
@@ -153,9 +160,6 @@ final class ProgressTopic {
     boolean unwritable = progress.inSyncCount() < Math.min(actualCount, progress.getReplicaCount());
     if (actualCount < minInSyncCount || (actualCount > minInSyncCount && unwritable)) {
       corrections.put(MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(minInSyncCount));
-    }
-    if (allowsUncleanElection(progress) && !allowsUncleanElection(output)) {
-      corrections.put(UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
     }
     return corrections;
   }

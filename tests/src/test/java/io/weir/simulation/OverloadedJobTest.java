@@ -43,6 +43,23 @@ final class OverloadedJobTest {
     operateJobWithABacklog(seed, InputOrder.STAMPS, ORDERED_CALL_MILLIS);
   }
 
+  /** The input is 80% of the capacity, and each interval has more than the buffer's usual limit. */
+  @SeededTest(seedCount = 6)
+  void keepsUpWithALongCheckpointInterval(long seed) {
+    var scenario = new SlowFunctionScenario(seed, directory, 1);
+    scenario.inputOrder = seed % 4 < 2 ? InputOrder.OFFSETS : InputOrder.STAMPS;
+    scenario.callMillis = ORDERED_CALL_MILLIS;
+    scenario.checkpointIntervalMillis = 10_000 + scenario.job.queue.random.nextInt(5000);
+    scenario.submitJob();
+    scenario.appendReadingsContinuously(SlowFunctionScenario.PARALLELISM * 4, 125);
+
+    scenario.job.advanceClock(8 * scenario.checkpointIntervalMillis);
+
+    int readingsPerInterval = 64 * scenario.checkpointIntervalMillis / 1000;
+    assertThat(scenario.countResults()).isGreaterThan(4 * readingsPerInterval);
+    scenario.checkOutput();
+  }
+
   private void operateJobWithABacklog(long seed, InputOrder inputOrder, int callMillis) {
     var scenario = new SlowFunctionScenario(seed, directory, 1);
     scenario.inputOrder = inputOrder;

@@ -7,6 +7,7 @@ import io.weir.api.state.ValueSpec;
 import io.weir.coordinator.leader.Leader;
 import io.weir.protocol.job.JobSpec;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,8 @@ final class SlowFunctionScenario {
   int callMillis;
 
   InputOrder inputOrder = InputOrder.NONE;
+
+  int checkpointIntervalMillis = 100;
 
   private final int copyCount;
   private final long seed;
@@ -107,6 +110,7 @@ final class SlowFunctionScenario {
   }
 
   private void addOperators(UpdateScenario.Builder builder) {
+    builder.graph.setCheckpointInterval(Duration.ofMillis(checkpointIntervalMillis));
     var copies =
         builder
             .getReadings()

@@ -12,9 +12,16 @@ final class GrowthLimit {
   /** The function keeps its rate while checkpoints are at most this far apart. */
   private static final int WORK_SECONDS = 2;
 
+  /**
+   * The frontier may advance only with markers, so the buffer must take a whole interval's input.
+   * From this configured interval on, a limit would leave the function idle.
+   */
+  private static final int MIN_UNLIMITED_INTERVAL_MILLIS = WORK_SECONDS * 1000 / 2;
+
   private final DrainLimit processed = new DrainLimit(1);
   private final LongSupplier nanoTime;
   private final boolean awaitsLogTime;
+  private final boolean isUnlimited;
   private long baseBytes;
   private long lastActiveNanos;
 
@@ -22,9 +29,10 @@ final class GrowthLimit {
    * A buffer that {@code awaitsLogTime} may need any amount of input before its first release, so
    * it has no limit until the function's rate is known.
    */
-  GrowthLimit(LongSupplier nanoTime, boolean awaitsLogTime) {
+  GrowthLimit(LongSupplier nanoTime, boolean awaitsLogTime, long checkpointIntervalMillis) {
     this.nanoTime = nanoTime;
     this.awaitsLogTime = awaitsLogTime;
+    this.isUnlimited = checkpointIntervalMillis >= MIN_UNLIMITED_INTERVAL_MILLIS;
   }
 
   /** A channel that {@code holdsFrontier} can release the others' records, so it gets more. */
@@ -35,7 +43,7 @@ final class GrowthLimit {
 
   /** Returns what the function has processed in its last second of activity. */
   long getDrainLimitBytes() {
-    return awaitsLogTime && processed.getBytesPerSecond() < 0
+    return isUnlimited || (awaitsLogTime && processed.getBytesPerSecond() < 0)
         ? Long.MAX_VALUE
         : processed.getTotalBytes();
   }

@@ -117,7 +117,11 @@ public final class OrderedOperator implements Operator {
     this.segments = new RecordSegments(context.storage());
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
     this.released = new ReleasedRecords(context);
-    this.growthLimit = new GrowthLimit(context.scheduler()::getNanoTime, awaitsLogTime);
+    this.growthLimit =
+        new GrowthLimit(
+            context.scheduler()::getNanoTime,
+            awaitsLogTime,
+            context.deployment().plan().checkpointIntervalMillis());
     if (inheritsSortedRecords(context, delegate)) {
       LogTimeSorter.readHeldRecords(context)
           .map(rules.resets()::limitLogTimes)

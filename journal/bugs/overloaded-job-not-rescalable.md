@@ -10,6 +10,6 @@
 
 **Test.** `OverloadedJobTest`, whose 12 cases failed before.
 
-**Open.** Work that is already queued cannot be revoked: the results of one call, records that a join releases together, and a window that a backlog had filled before the function became slow. That includes the windows that a recovery resumes, and the first 16 KiB of each channel into aligned windows with more than 64 tasks. Each channel also holds at least a few records. If that exceeds 60 s, an update is refused until the job has processed it. Commits continue. A slow join task can also queue minutes of work: its versions are backpressured, so its records wait instead of being refused.
+**Open.** Work that is already queued cannot be revoked: the results of one call, records that a join releases together, and a window that a backlog had filled before the function became slow. That includes the windows that a recovery resumes, and the first 16 KiB of each channel into aligned windows with more than 64 tasks. Each channel also holds at least a few records. If that exceeds 60 s, an update is refused until the job has processed it. Commits continue. A slow join task can also queue minutes of work: its versions are backpressured, so its records wait instead of being refused. So can a reorder buffer, if the job has a [long checkpoint interval](long-interval-starves-ordered-function.md).
 
 **Cost.** See the drain limit.

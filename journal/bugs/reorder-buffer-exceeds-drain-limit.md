@@ -7,5 +7,5 @@
 - **Failed.** Without the cap, the windows doubled with each checkpoint. Without a limit for the slowest channel of a merge, channels with equal stamps all passed.
 - **Test.** `OverloadedJobTest.operatesAJobWhoseSlowFunctionAwaitsOffsets`, whose four seeds failed before. Its counterpart for stamps also passed before, so only the real runs show that case.
 - **Result.** Six rescales took 5 to 6 s each, in one run on a shared machine. Before, the first four took 37, 6 and 11 s and a refusal.
-- **Cost.** After a submission, an update or a rescale, the limit grows with each checkpoint. On S3, a backlog of a million records took 4.4 to 4.8 s instead of 1.8 to 2.7 s, and one of five million 10.4 and 11.0 s instead of 9.0 and 10.1 s (shared machine). By the rule, a function whose checkpoints are over 3 s apart can lose throughput; that was not measured.
+- **Cost.** After a submission, an update or a rescale, the limit grows with each checkpoint. On S3, a backlog of a million records took 4.4 to 4.8 s instead of 1.8 to 2.7 s, and one of five million 10.4 and 11.0 s instead of 9.0 and 10.1 s (shared machine). A job with a [long checkpoint interval](long-interval-starves-ordered-function.md) has no such limit.
 - **Limits.** The buffer takes the smallest windows in each checkpoint until the frontier arrives. At 100 ms per record, the simulated job therefore still needed over 20 s, and the tests use 25 ms. Behind a join, the limit applies only once the function has run for a second, and [the join's own waiting records](overloaded-job-not-rescalable.md) have none.

@@ -11,6 +11,7 @@ import io.weir.runtime.record.Records;
 import io.weir.runtime.record.Times;
 import io.weir.runtime.snapshot.SnapshotWriter;
 import io.weir.state.Blob;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * only after a refuted jump. Otherwise, releasing all records below a time keeps its order.
  *
  * <p>Records are kept in immutable chunks, which a checkpoint writes once and which spill to disk.
- * Small neighbors are merged, since each checkpoint lists all chunks.
+ * Small neighbors are merged, since each checkpoint lists all chunks. A task with little memory
+ * seals small chunks, may combine them once to {@code CHUNK_BYTES}, and splits the result when a
+ * pass reaches it.
  */
 final class WaitingRecords {
   private static final int CHUNK_BYTES = 256 * 1024;
@@ -38,11 +41,16 @@ final class WaitingRecords {
   /** Each of the three writers grows to twice a chunk's size. */
   private static final int CHUNKS_PER_BUDGET = 16;
 
+  /** A chunk that was combined or restored, or a part of one, is not {@code isCombinable}. */
   private record Chunk(
-      Blob blob, long minLogTime, Frontier minOffsets, RecordPosition latestRecord) {}
+      Blob blob,
+      long minLogTime,
+      Frontier minOffsets,
+      RecordPosition latestRecord,
+      boolean isCombinable) {}
 
-  /** The bytes of {@code source} from the index {@code start} on. */
-  private record Suffix(Blob source, int start) {}
+  /** A range of {@code source} that begins at the index {@code start}. */
+  private record SourceRange(Blob source, int start) {}
 
   private final OperatorContext context;
   private final boolean keepsOrder;
@@ -52,15 +60,19 @@ final class WaitingRecords {
   private ByteWriter released = new ByteWriter();
   private ByteWriter kept = new ByteWriter();
 
+  /** The index that the first record of {@code kept} had in its chunk. */
+  private int firstKeptStart;
+
   /** The chunks that the current pass has examined, which precede those that it has not. */
   private final ArrayDeque<Chunk> examined = new ArrayDeque<>();
 
   private final ArrayDeque<Chunk> unexamined = new ArrayDeque<>();
 
   private final RecordSegments tailSegments;
+  private final CombiningRule combiningRule = new CombiningRule(CHUNK_BYTES);
 
   /** The chunks since the last snapshot that remain of another, and can share its stored bytes. */
-  private final Map<Blob, Suffix> suffixesByBlob = new HashMap<>();
+  private final Map<Blob, SourceRange> rangesByBlob = new HashMap<>();
 
   /**
    * These share no bytes, since the write of an earlier attempt can still change their location.
@@ -183,24 +195,77 @@ final class WaitingRecords {
     Blob blob = unexamined.getFirst().blob();
     LargeValueBudget.reserveBytes(blob.getLength());
     byte[] records = blob.readBytes();
+    if (splitFirstChunk(records)) {
+      return;
+    }
     Chunk chunk = unexamined.removeFirst();
     int suffixStart = splitRecords(records, records.length, logTime);
     if (released.getPosition() == 0) {
       examined.add(chunk);
       return;
     }
-    Suffix previous = suffixesByBlob.getOrDefault(chunk.blob(), new Suffix(chunk.blob(), 0));
-    int suffixBytes = restoredBlobs.contains(chunk.blob()) ? 0 : records.length - suffixStart;
+    SourceRange range = findSourceRange(chunk);
+    int suffixBytes = range == null ? 0 : records.length - suffixStart;
     dropChunk(chunk);
     if (kept.getPosition() > suffixBytes) {
-      appendRecords(Arrays.copyOf(kept.getArray(), kept.getPosition() - suffixBytes));
+      byte[] prefix = Arrays.copyOf(kept.getArray(), kept.getPosition() - suffixBytes);
+      int prefixEnd = firstKeptStart + prefix.length;
+      if (!canMerge(prefix)
+          && Arrays.equals(prefix, 0, prefix.length, records, firstKeptStart, prefixEnd)) {
+        examined.add(copyRange(records, firstKeptStart, prefixEnd, range, chunk.isCombinable()));
+      } else {
+        appendRecords(prefix, chunk.isCombinable());
+      }
     }
     if (suffixBytes > 0) {
-      byte[] suffix = Arrays.copyOfRange(records, suffixStart, records.length);
-      Blob remainder = context.storage().createBlob(suffix);
-      suffixesByBlob.put(remainder, new Suffix(previous.source(), previous.start() + suffixStart));
-      addChunk(remainder, suffix);
+      examined.add(copyRange(records, suffixStart, records.length, range, chunk.isCombinable()));
     }
+  }
+
+  /**
+   * Replaces the first chunk, which has {@code records}, by parts of doubling sizes if it exceeds
+   * the writers. Returns false if it stays whole, as does one with a large record.
+   */
+  private boolean splitFirstChunk(byte[] records) {
+    if (records.length <= 2 * chunkBytes || records.length > 2 * CHUNK_BYTES) {
+      return false;
+    }
+    var starts = new ArrayList<>(List.of(0));
+    for (int start = 0; start < records.length; start += Records.getLength(records, start)) {
+      if (start - starts.getLast() >= Math.max(chunkBytes, Math.max(1, starts.getLast()))) {
+        starts.add(start);
+      }
+    }
+    if (starts.size() == 1) {
+      return false;
+    }
+    Chunk chunk = unexamined.removeFirst();
+    SourceRange range = findSourceRange(chunk);
+    dropChunk(chunk);
+    int end = records.length;
+    for (int start : starts.reversed()) {
+      unexamined.addFirst(copyRange(records, start, end, range, chunk.isCombinable()));
+      end = start;
+    }
+    return true;
+  }
+
+  /** Returns the bytes that the parts of {@code chunk} can share, or null if it was restored. */
+  private @Nullable SourceRange findSourceRange(Chunk chunk) {
+    return restoredBlobs.contains(chunk.blob())
+        ? null
+        : rangesByBlob.getOrDefault(chunk.blob(), new SourceRange(chunk.blob(), 0));
+  }
+
+  /** Returns a chunk of a part of {@code records}, which equal the bytes of {@code range}. */
+  private Chunk copyRange(
+      byte[] records, int start, int end, @Nullable SourceRange range, boolean isCombinable) {
+    byte[] part = Arrays.copyOfRange(records, start, end);
+    Blob blob = context.storage().createBlob(part);
+    if (range != null) {
+      rangesByBlob.put(blob, new SourceRange(range.source(), range.start() + start));
+    }
+    return registerChunk(blob, part, isCombinable);
   }
 
   private void releaseFromTail(long logTime) {
@@ -220,6 +285,7 @@ final class WaitingRecords {
         lastReleasedEnd = start + Records.getLength(records, start);
         Records.copyRecord(records, start, released);
       } else {
+        firstKeptStart = kept.getPosition() == 0 ? start : firstKeptStart;
         blockOrigin(origin);
         passMinLogTime = Math.min(passMinLogTime, recordTime);
         Records.copyRecord(records, start, kept);
@@ -246,9 +312,9 @@ final class WaitingRecords {
 
   /** Adds the records to {@code snapshot}, and their blob indexes to {@code blobIndexes}. */
   void writeRecords(SnapshotWriter snapshot, List<Integer> blobIndexes) {
-    suffixesByBlob.forEach(
-        (blob, suffix) -> blob.shareStoredRange(suffix.source(), suffix.start()));
-    suffixesByBlob.clear();
+    rangesByBlob.forEach((blob, range) -> blob.shareStoredRange(range.source(), range.start()));
+    rangesByBlob.clear();
+    combiningRule.countSnapshot();
     resident.spillExcess();
     listChunks().forEach(chunk -> blobIndexes.add(snapshot.addBlob(chunk.blob())));
     tailSegments.updateBlobs(tail).forEach(blob -> blobIndexes.add(snapshot.addBlob(blob)));
@@ -257,11 +323,11 @@ final class WaitingRecords {
   /** Appends a restored chunk, without copying it unless it is merged. */
   void restoreChunk(Blob blob, byte[] records) {
     if (canMerge(records)) {
-      appendRecords(records);
+      appendRecords(records, false);
     } else {
       blob.retainBlob();
       restoredBlobs.add(blob);
-      addChunk(blob, records);
+      examined.add(registerChunk(blob, records, false));
     }
   }
 
@@ -281,8 +347,28 @@ final class WaitingRecords {
       byte[] records = tail.toByteArray();
       tail = clearWriter(tail);
       tailSegments.releaseBlobs();
-      appendRecords(records);
+      combineLastChunks();
+      appendRecords(records, combiningRule.addChunk(records.length, sealedBytes));
     }
+  }
+
+  /** Replaces the combinable chunks at the end by one, once they have {@code CHUNK_BYTES}. */
+  private void combineLastChunks() {
+    var group = new ArrayDeque<Chunk>();
+    int groupBytes = 0;
+    for (var chunks = examined.descendingIterator(); groupBytes < CHUNK_BYTES; ) {
+      Chunk chunk = chunks.hasNext() ? chunks.next() : null;
+      if (chunk == null || !chunk.isCombinable()) {
+        return;
+      }
+      group.addFirst(chunk);
+      groupBytes += chunk.blob().getLength();
+    }
+    var buffer = ByteBuffer.allocate(groupBytes);
+    group.forEach(chunk -> buffer.put(chunk.blob().readBytes()));
+    group.forEach(_ -> dropChunk(examined.removeLast()));
+    byte[] records = buffer.array();
+    examined.add(registerChunk(context.storage().createBlob(records), records, false));
   }
 
   private boolean canMerge(byte[] records) {
@@ -290,16 +376,18 @@ final class WaitingRecords {
         && examined.getLast().blob().getLength() + records.length <= chunkBytes / 2;
   }
 
-  private void appendRecords(byte[] records) {
+  private void appendRecords(byte[] records, boolean isCombinable) {
     byte[] merged = records;
+    boolean staysCombinable = isCombinable;
     if (canMerge(records)) {
+      staysCombinable &= examined.getLast().isCombinable();
       var writer = new ByteWriter();
       writer.writeBytes(examined.getLast().blob().readBytes());
       writer.writeBytes(records);
       dropChunk(examined.removeLast());
       merged = writer.toByteArray();
     }
-    addChunk(context.storage().createBlob(merged), merged);
+    examined.add(registerChunk(context.storage().createBlob(merged), merged, staysCombinable));
   }
 
   /** Returns an empty writer, without the capacity that a large record has left. */
@@ -308,24 +396,29 @@ final class WaitingRecords {
     return writer.getArray().length > 4 * CHUNK_BYTES ? new ByteWriter() : writer;
   }
 
-  private void addChunk(Blob blob, byte[] records) {
+  /** Accounts for a chunk, which the caller must list. */
+  private Chunk registerChunk(Blob blob, byte[] records, boolean isCombinable) {
+    if (isCombinable) {
+      // Combining must not wait for the store.
+      blob.keepSpillFile();
+    }
     var minOffsets = new Frontier();
     minOffsets.lowerToRecords(records, 0, records.length);
     resident.addBlob(blob);
-    examined.add(
-        new Chunk(
-            blob,
-            Records.findMinLogTime(records),
-            minOffsets,
-            RecordPosition.findLatestRecord(records, records.length)));
     sealedBytes += records.length;
     chunkOffsets = null;
+    return new Chunk(
+        blob,
+        Records.findMinLogTime(records),
+        minOffsets,
+        RecordPosition.findLatestRecord(records, records.length),
+        isCombinable);
   }
 
   private void dropChunk(Chunk chunk) {
     sealedBytes -= chunk.blob().getLength();
     resident.removeBlob(chunk.blob());
-    suffixesByBlob.remove(chunk.blob());
+    rangesByBlob.remove(chunk.blob());
     restoredBlobs.remove(chunk.blob());
     chunkOffsets = null;
     chunk.blob().releaseBlob();

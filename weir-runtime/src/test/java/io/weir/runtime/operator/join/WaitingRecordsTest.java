@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The records that wait in a temporal join take few blobs, and can keep each partition's order. */
 final class WaitingRecordsTest {
   private static final int CHUNK_BYTES = 4096;
+
+  /** The size of a blob's location and index in a checkpoint. */
+  private static final int INDEX_ENTRY_BYTES = 30;
+
+  private static final int LARGE_KEY_BYTES = 240;
 
   private final Set<Blob> storedBlobs = createBlobSet();
   private int referenceCount;
@@ -103,6 +109,65 @@ final class WaitingRecordsTest {
     assertThat(writtenBytes).isLessThanOrEqualTo(3 * inputBytes);
   }
 
+  /** A task gets about 1.7 KB in each of 10 checkpoints per second. */
+  @ParameterizedTest
+  @ValueSource(ints = {64 << 10, 256 << 10, 512 << 10})
+  void storesAtMostThreeTimesTheInputForALagOfFiveMinutes(int memoryBytes) {
+    double addedRatio = measureStoredRatio(memoryBytes, 3000) - measureStoredRatio(memoryBytes, 1);
+
+    assertThat(addedRatio).isLessThanOrEqualTo(3);
+  }
+
+  /** Combining would add a third write, and save few index entries. */
+  @ParameterizedTest
+  @ValueSource(ints = {256 << 10, 512 << 10})
+  void storesAtMostThreeTimesTheInputInTotalForALagOfThirtySeconds(int memoryBytes) {
+    assertThat(measureStoredRatio(memoryBytes, 300)).isLessThanOrEqualTo(3);
+  }
+
+  /** The lag lets chunks be combined, and the disorder releases records from their middle. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void keepsEachRecordOnceWhileChunksAreCombinedAndSplit(long seed) {
+    var random = new Random(seed);
+    boolean keepsOrder = seed % 2 == 0;
+    OperatorContext smallContext = createContext(1024 << random.nextInt(10));
+    var waiting = new WaitingRecords(smallContext, keepsOrder);
+    int recordCount = 12_000;
+    int maxBlobBytes = 0;
+    for (int time = 0; time < recordCount; time++) {
+      int disorder = random.nextInt(300) == 0 ? random.nextInt(4000) - 2000 : 0;
+      appendRecord(waiting, random.nextInt(2), time, time + disorder, LARGE_KEY_BYTES);
+      if (random.nextInt(50) == 0) {
+        releaseRecords(waiting, time - 4000);
+      }
+      if (random.nextInt(200) == 0) {
+        var offsets = new ArrayList<Long>();
+        releasedOffsets.forEach(offsets::addAll);
+        var cursor = new RecordCursor(record);
+        for (Blob blob : takeSnapshot(waiting)) {
+          maxBlobBytes = Math.max(maxBlobBytes, blob.getLength());
+          cursor.wrapRange(blob.readBytes(), 0, blob.getLength());
+          while (cursor.advance()) {
+            offsets.add(record.offset);
+          }
+        }
+        Collections.sort(offsets);
+        assertThat(offsets).isEqualTo(LongStream.rangeClosed(0, time).boxed().toList());
+      }
+    }
+    releaseRecords(waiting, Times.END);
+    waiting.releaseBlobs();
+
+    assertThat(maxBlobBytes).isGreaterThanOrEqualTo(256 << 10);
+    assertThat(releasedOffsets.stream().flatMap(List::stream).sorted().toList())
+        .isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+    if (keepsOrder) {
+      assertThat(releasedOffsets).allSatisfy(offsets -> assertThat(offsets).isSorted());
+    }
+    assertThat(referenceCount).isZero();
+  }
+
   @Test
   void releasesEachBlobThatItCreates() {
     var waiting = new WaitingRecords(context, false);
@@ -144,6 +209,40 @@ final class WaitingRecordsTest {
     assertThat(3 * waiting.getTail().getArray().length).isLessThan(memoryBytes / 2);
   }
 
+  /** Returns the blob and index bytes per input byte, from 400 checkpoints after a backlog on. */
+  private double measureStoredRatio(int memoryBytes, int lagCheckpointCount) {
+    var random = new Random(memoryBytes);
+    var waiting = new WaitingRecords(createContext(memoryBytes), false);
+    long inputBytes = 0;
+    long storedBytes = 0;
+    for (int time = -lagCheckpointCount; time < 1000; time++) {
+      long previousBytes = waiting.getByteCount();
+      for (int count = 3 + random.nextInt(8); count > 0; count--) {
+        appendRecord(waiting, random.nextInt(2), 0, time, LARGE_KEY_BYTES);
+      }
+      if (time >= -1) {
+        long addedBytes = waiting.getByteCount() - previousBytes;
+        releaseRecords(waiting, time + 1 - lagCheckpointCount);
+        List<Blob> blobs = takeSnapshot(waiting);
+        long checkpointBytes = (long) INDEX_ENTRY_BYTES * blobs.size();
+        for (Blob blob : blobs) {
+          checkpointBytes += storedBlobs.add(blob) ? blob.getLength() : 0;
+        }
+        storedBlobs.retainAll(
+            blobs.stream().collect(toCollection(WaitingRecordsTest::createBlobSet)));
+        inputBytes += time >= 400 ? addedBytes : 0;
+        storedBytes += time >= 400 ? checkpointBytes : 0;
+      }
+    }
+    return (double) storedBytes / inputBytes;
+  }
+
+  private List<Blob> takeSnapshot(WaitingRecords waiting) {
+    var snapshot = new SnapshotWriter(1, context.storage());
+    waiting.writeRecords(snapshot, new ArrayList<>());
+    return snapshot.finishSnapshot(0, 0, null).blobs();
+  }
+
   private OperatorContext createContext(long memoryBytes) {
     return TestTasks.createContext(
         new RestoredState(List.of(), false),
@@ -157,11 +256,16 @@ final class WaitingRecordsTest {
   }
 
   private void appendRecord(WaitingRecords waiting, int origin, long offset, long logTime) {
+    appendRecord(waiting, origin, offset, logTime, 1);
+  }
+
+  private void appendRecord(
+      WaitingRecords waiting, int origin, long offset, long logTime, int keyBytes) {
     record.origin = origin;
     record.offset = offset;
     record.logTime = logTime;
     var tail = waiting.getTail();
-    Records.finishRecord(tail, Records.startRecord(tail, record, new byte[1], 0, 1));
+    Records.finishRecord(tail, Records.startRecord(tail, record, new byte[keyBytes], 0, keyBytes));
   }
 
   private void releaseRecords(WaitingRecords waiting, long logTime) {

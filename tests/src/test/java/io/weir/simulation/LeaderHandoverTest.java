@@ -3,8 +3,10 @@ package io.weir.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.weir.protocol.net.NodeAddress;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,30 @@ final class LeaderHandoverTest {
     assertThat(cluster.getLastRecord().errors()).isEmpty();
     assertThat(cluster.getLastRecord().deployment().attempt()).isEqualTo(1);
     assertThat(cluster.raft.getLeaderId()).isEqualTo(followerIds.getLast());
+  }
+
+  @Test
+  @ExpectedFailure(value = "leader-without-root-restarts-region", message = "the attempt")
+  void keepsTheAttemptIfALeaderLosesItsRootAgainSoonAfterAHandover() {
+    var scenario = new RescueScenario(0, directory);
+    SimulatedCluster cluster = scenario.cluster;
+    String leaderId = cluster.raft.getLeaderId();
+    List<String> followerIds = listFollowerIds(cluster);
+    String rootId = listMembers(cluster).getFirst().id();
+    Map<String, Long> leaderCuts = cluster.nodes.get(leaderId).cutUntilNanos;
+    leaderCuts.put(rootId, END_NANOS);
+    scenario.waitUntil(() -> followerIds.contains(String.valueOf(cluster.raft.getLeaderId())));
+    leaderCuts.clear();
+    followerIds.forEach(id -> cluster.nodes.get(id).cutUntilNanos.put(rootId, END_NANOS));
+    scenario.waitUntil(() -> leaderId.equals(cluster.raft.getLeaderId()));
+    followerIds.forEach(id -> cluster.nodes.get(id).cutUntilNanos.clear());
+    scenario.advanceClock(1000);
+    assertThat(cluster.getLastRecord().deployment().attempt()).isEqualTo(1);
+
+    leaderCuts.put(rootId, END_NANOS);
+    scenario.finishJob();
+
+    assertThat(cluster.getLastRecord().deployment().attempt()).as("the attempt").isEqualTo(1);
   }
 
   private static List<NodeAddress> listMembers(SimulatedCluster cluster) {

@@ -10,6 +10,7 @@ import io.weir.protocol.job.AttemptReport;
 import io.weir.protocol.job.RuntimeParameters;
 import io.weir.simulation.ScriptedLog.Item;
 import io.weir.simulation.UpdateScenario.Counted;
+import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Fills the buffers of waiting records under a small {@code weir.max-waiting-bytes}. */
@@ -35,6 +37,7 @@ final class WaitLimitTest {
   private static final int ITEMS_PER_MILLISECOND = 4;
   private static final String PAUSED = "The partitions that lead are paused";
   private static final String STOPPED = "stops at the value";
+  private static final String PUBLISHED_ROWS = "the published rows";
 
   @TempDir Path directory;
   private UpdateScenario scenario;
@@ -113,6 +116,59 @@ final class WaitLimitTest {
     assertThat(scenario.updateJob(Map.of())).isCompleted();
     waitForRows(2 * ITEM_COUNT);
     assertThat(scenario.readColumn("counts", "id")).hasSize(2 * ITEM_COUNT).doesNotHaveDuplicates();
+  }
+
+  /** The burst takes two thirds of the limit, and the leading source half. */
+  @Test
+  @ExpectedFailure(value = "wait-limit-blocks-progress", message = PUBLISHED_ROWS)
+  void acceptsABurstBesideThePausedRecordsOfALeadingSource() {
+    int burstCount = 5000;
+    submitJob(
+        0,
+        (logs, graph) ->
+            countAsVersions(
+                graph,
+                graph
+                    .getReadings()
+                    .keyBy(Integer.class, _ -> 0)
+                    .window(Windows.tumbling(Duration.ofMillis(100)))
+                    .reduce((first, _) -> first)
+                    .<Item>process(
+                        "burst",
+                        Item.class,
+                        (_, item, context) ->
+                            IntStream.range(0, burstCount).forEach(_ -> context.emit(item)))
+                    .union(graph.readLog("leading", logs.versions))));
+    scenario.versions.clockOffsetMillis = 1_000_000;
+    appendItems(scenario.versions, 0);
+    checkWait("count", PAUSED);
+
+    scenario.appendReading(0);
+    releaseReadings(1000);
+    scenario.advanceClock(20_000);
+
+    assertThat(scenario.readRows("counts").size())
+        .as(PUBLISHED_ROWS)
+        .isGreaterThanOrEqualTo(burstCount);
+  }
+
+  @Test
+  @ExpectedFailure(value = "wait-limit-blocks-progress", message = PUBLISHED_ROWS)
+  void continuesAfterRestartsDuringAPause() {
+    submitJob(3, (_, graph) -> countAsVersions(graph, graph.getReadings()));
+    appendItems(scenario.readings, 0);
+    checkWait("count", PAUSED);
+
+    for (int index = 0; index < 8; index++) {
+      scenario.cluster.workerIds.forEach(id -> scenario.cluster.restartNode(id, 100));
+      scenario.advanceClock(10_000);
+    }
+    releaseReadings(0);
+    scenario.advanceClock(30_000);
+
+    assertThat(scenario.readRows("counts").size())
+        .as(PUBLISHED_ROWS)
+        .isGreaterThanOrEqualTo(ITEM_COUNT);
   }
 
   @SeededTest(seedCount = 24)

@@ -84,6 +84,37 @@ final class EndedJobsTest {
         (name, jobId) -> assertThat(readJob(name).record().getRegionId()).isEqualTo(jobId));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void listsTheLastEndedJobsAfterElections(int seed) {
+    var random = new Random(seed);
+    var runningIds = new ArrayList<String>();
+    var endedIds = new ArrayList<String>();
+    for (int index = 0; index < 130; index++) {
+      runningIds.add(submitJob("job-" + index, Map.of()));
+      if (runningIds.size() == 20) {
+        endedIds.add(runningIds.remove(random.nextInt(runningIds.size())));
+        cancelJob(endedIds.getLast());
+        cluster.advanceClock(2500);
+      }
+      if (index % 10 == 0) {
+        cluster.changeLeader();
+      }
+    }
+    // The snapshot keeps the order too.
+    cluster.states.values().forEach(state -> state.restoreFrom(state.toBytes()));
+    cluster.changeLeader();
+    for (String jobId : runningIds.reversed()) {
+      cancelJob(jobId);
+      endedIds.add(jobId);
+    }
+    cluster.advanceClock(6000);
+
+    assertThat(cluster.queryLeader(Leader::listJobs))
+        .map(job -> job.record().getRegionId())
+        .containsExactlyInAnyOrderElementsOf(endedIds.subList(30, 130));
+  }
+
   @Test
   void answersEachOperationAsBeforeTheArchiving() throws IOException {
     String jobId = cluster.submitJob("job");
@@ -125,6 +156,24 @@ final class EndedJobsTest {
 
     assertThat(cluster.listActiveIds()).isEmpty();
     assertThat(readJob("job").record().state()).isEqualTo(RegionRecord.State.CANCELLED);
+  }
+
+  /** A lookup by name prefers the table, so the earlier job must not count as the last to end. */
+  @Test
+  void findsTheLatestJobOfANameAfterADelayedVersion() throws IOException {
+    String earlierId = submitJob("job", LARGE_PARAMETERS);
+    ObjectInfo version = cluster.store.listObjects(StoreLayout.JOB_RECORD_PREFIX, "").getFirst();
+    byte[] running = cluster.store.readObject(version.name());
+    cancelJob(earlierId);
+    String latestId = cluster.submitJob("job");
+    cancelJob(latestId);
+    archiveJob(latestId);
+
+    cluster.store.putIfAbsent(version.name(), running);
+    cluster.changeLeader();
+    cluster.advanceClock(6000);
+
+    assertThat(readJob("job").record().getRegionId()).isEqualTo(latestId);
   }
 
   @Test

@@ -5,11 +5,13 @@ import io.weir.coordinator.state.JobArchive;
 import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.LogEntry;
 import io.weir.coordinator.state.RegionRecord;
+import io.weir.coordinator.state.ReplicatedState;
 import io.weir.protocol.format.FormatVersion;
 import io.weir.protocol.job.JobSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +38,7 @@ public final class JobArchiver {
   private static final int UNMEASURED = -1;
 
   private final LeadershipPeriod period;
+  private final ReplicatedState state;
   private final JobStore store;
   private final JobTable jobs;
   private final Consumer<String> removalListener;
@@ -48,8 +51,13 @@ public final class JobArchiver {
 
   /** {@code removalListener} gets the id of each region of an archived job. */
   public JobArchiver(
-      LeadershipPeriod period, JobStore store, JobTable jobs, Consumer<String> removalListener) {
+      LeadershipPeriod period,
+      ReplicatedState state,
+      JobStore store,
+      JobTable jobs,
+      Consumer<String> removalListener) {
     this.period = period;
+    this.state = state;
     this.store = store;
     this.jobs = jobs;
     this.removalListener = removalListener;
@@ -64,8 +72,10 @@ public final class JobArchiver {
     nextRoundMillis = period.getMillis() + INTERVAL_MILLIS;
     var batch = new LinkedHashMap<JobSupervisor, List<RegionRecord>>();
     listExcessJobs().forEach(job -> batch.put(job, job.listRecords()));
+    Map<String, Integer> endIndexes = state.computeEndIndexes();
     jobs.listJobs().stream()
         .filter(JobSupervisor::hasEnded)
+        .sorted(Comparator.comparingInt(job -> endIndexes.getOrDefault(job.getSpec().id(), -1)))
         .forEach(job -> sizeBytesByJob.putIfAbsent(job, UNMEASURED));
     if (!batch.isEmpty()) {
       archiving = true;

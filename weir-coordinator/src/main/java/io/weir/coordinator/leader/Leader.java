@@ -122,7 +122,7 @@ public final class Leader {
         () -> new JobSupervisor(period, writer, cleaner, regionFactory);
     jobs = new JobTable(period, jobFactory);
     archivedJobs = new ArchivedJobs(period, store, jobFactory);
-    archiver = new JobArchiver(period, store, jobs, reported::removeRegion);
+    archiver = new JobArchiver(period, state, store, jobs, reported::removeRegion);
     updates = new UpdateFactory(period, store, builder, planning);
     savepoints = new Savepoints(period, store, planning);
     launcher =

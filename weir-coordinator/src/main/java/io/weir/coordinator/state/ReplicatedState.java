@@ -23,6 +23,7 @@ public final class ReplicatedState {
   record Snapshot(List<Region> jobs) {}
 
   private final Map<String, Region> regions = new ConcurrentHashMap<>();
+  private final EndOrder endOrder = new EndOrder();
 
   public @Nullable Region getRegion(String regionId) {
     return regions.get(regionId);
@@ -35,12 +36,24 @@ public final class ReplicatedState {
         .toList();
   }
 
+  /** Returns the index of each ended region, by its id, in the order of their ends. */
+  public Map<String, Integer> computeEndIndexes() {
+    return endOrder.computeIndexes();
+  }
+
   public void applyEntry(LogEntry entry) {
     switch (entry) {
-      case LogEntry.Put(RegionRecord record) ->
-          regions.compute(record.getRegionId(), (_, region) -> applyRecord(region, record));
+      case LogEntry.Put(RegionRecord record) -> {
+        boolean known = regions.containsKey(record.getRegionId());
+        Region applied =
+            regions.compute(record.getRegionId(), (_, region) -> applyRecord(region, record));
+        endOrder.addRecord(applied.record(), known);
+      }
       case LogEntry.PutRegions(List<RegionRecord> records) -> applyRegions(records);
-      case LogEntry.RemoveRegions(List<String> regionIds) -> regionIds.forEach(regions::remove);
+      case LogEntry.RemoveRegions(List<String> regionIds) -> {
+        regionIds.forEach(regions::remove);
+        endOrder.retainRegions(regions.keySet());
+      }
       case LogEntry.Fence fence ->
           regions.computeIfPresent(
               fence.jobId(),
@@ -69,15 +82,27 @@ public final class ReplicatedState {
 
   public void clearRegions() {
     regions.clear();
+    endOrder.restoreFrom(List.of());
   }
 
+  /** The order of the snapshot's regions is that of {@link EndOrder#restoreFrom}. */
   public byte[] toBytes() {
-    return StoredFormat.encodeValue(Snapshot.class, new Snapshot(listRegions()));
+    Map<String, Integer> endIndexes = computeEndIndexes();
+    List<Region> ordered =
+        listRegions().stream()
+            .sorted(
+                Comparator.comparingInt(
+                    region ->
+                        endIndexes.getOrDefault(region.record().getRegionId(), Integer.MAX_VALUE)))
+            .toList();
+    return StoredFormat.encodeValue(Snapshot.class, new Snapshot(ordered));
   }
 
   public void restoreFrom(byte[] bytes) {
+    List<Region> ordered = StoredFormat.decodeValue(Snapshot.class, bytes).jobs();
+    endOrder.restoreFrom(ordered.stream().map(Region::record).toList());
     Map<String, Region> restored =
-        StoredFormat.decodeValue(Snapshot.class, bytes).jobs().stream()
+        ordered.stream()
             .collect(Collectors.toMap(region -> region.record().getRegionId(), region -> region));
     regions.putAll(restored);
     regions.keySet().retainAll(restored.keySet());

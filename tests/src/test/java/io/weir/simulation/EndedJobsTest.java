@@ -7,6 +7,7 @@ import io.weir.api.store.ObjectContent;
 import io.weir.api.store.ObjectInfo;
 import io.weir.coordinator.job.JobView;
 import io.weir.coordinator.leader.Leader;
+import io.weir.coordinator.state.JobStore;
 import io.weir.coordinator.state.RegionRecord;
 import io.weir.protocol.job.StoreLayout;
 import io.weir.store.MemoryStore;
@@ -158,10 +159,10 @@ final class EndedJobsTest {
     assertThat(readJob("job").record().state()).isEqualTo(RegionRecord.State.CANCELLED);
   }
 
-  /** A lookup by name prefers the table, so the earlier job must not count as the last to end. */
+  /** A lookup by name prefers the table, so the earlier job must not return to it. */
   @Test
   void findsTheLatestJobOfANameAfterADelayedVersion() throws IOException {
-    String earlierId = submitJob("job", LARGE_PARAMETERS);
+    String earlierId = cluster.submitJob("job");
     ObjectInfo version = cluster.store.listObjects(StoreLayout.JOB_RECORD_PREFIX, "").getFirst();
     byte[] running = cluster.store.readObject(version.name());
     cancelJob(earlierId);
@@ -174,6 +175,20 @@ final class EndedJobsTest {
     cluster.advanceClock(6000);
 
     assertThat(readJob("job").record().getRegionId()).isEqualTo(latestId);
+    assertThat(cluster.store.hasObject(version.name())).isFalse();
+  }
+
+  @Test
+  void completesTheArchivingOfAnEarlierLeader() throws IOException {
+    String jobId = cluster.submitJob("job");
+    cancelJob(jobId);
+    RegionRecord ended = readJob(jobId).record();
+    new JobStore(cluster.store).archiveJob(List.of(ended));
+
+    cluster.changeLeader();
+
+    assertThat(readJob("job").record()).isEqualTo(ended);
+    assertThat(cluster.states.get(cluster.raft.getLeaderId()).getRegion(jobId)).isNull();
   }
 
   @Test

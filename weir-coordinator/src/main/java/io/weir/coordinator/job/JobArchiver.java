@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,7 @@ public final class JobArchiver {
   /** The ended jobs of the table, in the order of their ends. */
   private final SequencedMap<JobSupervisor, Integer> sizeBytesByJob = new LinkedHashMap<>();
 
+  private Set<String> unadoptedIds = Set.of();
   private long nextRoundMillis;
   private boolean archiving;
 
@@ -63,10 +65,22 @@ public final class JobArchiver {
     this.removalListener = removalListener;
   }
 
+  /**
+   * Takes the archived jobs that an old log or a delayed version still has. They stay out of the
+   * table, where each would hide the later archived jobs of its name.
+   */
+  public void setUnadoptedJobs(List<String> jobIds) {
+    unadoptedIds = Set.copyOf(jobIds);
+  }
+
   public void advanceRound() {
     if (archiving
         || period.getMillis() < nextRoundMillis
         || !FormatVersion.isActive(JobArchive.FORMAT_VERSION)) {
+      return;
+    }
+    if (!unadoptedIds.isEmpty()) {
+      removeUnadoptedJobs();
       return;
     }
     nextRoundMillis = period.getMillis() + INTERVAL_MILLIS;
@@ -81,6 +95,25 @@ public final class JobArchiver {
       archiving = true;
       period.continueAfter(period.callStore(() -> archiveJobs(batch)), this::removeJobs);
     }
+  }
+
+  /** The next leader repeats a failed deletion of versions. */
+  private void removeUnadoptedJobs() {
+    Set<String> jobIds = unadoptedIds;
+    unadoptedIds = Set.of();
+    removeRegions(
+        state.listRegions().stream()
+            .map(ReplicatedState.Region::record)
+            .filter(record -> jobIds.contains(record.deployment().job().getSubmissionId()))
+            .map(RegionRecord::getRegionId)
+            .toList());
+    var _ =
+        period.runInStore(
+            () -> {
+              for (String jobId : jobIds) {
+                store.deleteArchivedJobObjects(jobId);
+              }
+            });
   }
 
   /** Spares the job with the highest sequence, above which a later leader continues. */
@@ -146,6 +179,11 @@ public final class JobArchiver {
     archived.forEach(sizeBytesByJob::remove);
     archived.forEach(jobs::removeJob);
     regionIds.forEach(removalListener);
+    removeRegions(regionIds);
+  }
+
+  private void removeRegions(List<String> regionIds) {
+    archiving = true;
     period.continueAfter(
         period.appendEntry(new LogEntry.RemoveRegions(regionIds)), _ -> archiving = false);
   }

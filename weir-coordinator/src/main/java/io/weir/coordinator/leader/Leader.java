@@ -416,6 +416,7 @@ public final class Leader {
       var _ = period.runInStore(() -> store.deleteReservation(jobId));
     }
     stored.errorsById().forEach(jobs::addUnusableJob);
+    archiver.setUnadoptedJobs(stored.archivedIds());
     adopted.forEach(region -> jobs.addRegion(region.record(), region.durableCheckpointId()));
     adopted.stream()
         .map(RecordAdoption.Adopted::record)

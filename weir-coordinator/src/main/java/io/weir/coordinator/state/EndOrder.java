@@ -19,7 +19,7 @@ final class EndOrder {
    * Notes the present {@code record} of a region.
    *
    * @param known false if the log had no earlier record. Then an ended region, such as one of a
-   *     backup or a delayed write, counts as having ended at its submission.
+   *     backup, counts as having ended at its submission.
    */
   synchronized void addRecord(RegionRecord record, boolean known) {
     long sequence = record.deployment().job().sequence();

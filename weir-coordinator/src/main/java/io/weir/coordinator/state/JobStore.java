@@ -130,6 +130,12 @@ public final class JobStore {
     store.deleteObjects(records.listVersions(jobId + "/"));
   }
 
+  /** Deletes what delayed writes have added since {@link #archiveJob}. */
+  public void deleteArchivedJobObjects(String jobId) throws IOException {
+    deleteState(jobId);
+    store.deleteObjects(records.listVersions(jobId + "/"));
+  }
+
   /** Only logs a failure, since the deletion after the next version includes these objects. */
   public void deleteVersions(List<String> names) {
     try {

@@ -92,16 +92,18 @@ final class RecordStore {
       // A store from a backup lacks the later jobs.
       latestNames.putIfAbsent(parseJobId(name), name);
     }
-    var jobs = new StoredJobs(new ArrayList<>(), new ArrayList<>(), reservedIds, new TreeMap<>());
+    var jobs =
+        new StoredJobs(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), reservedIds, new TreeMap<>());
     for (String name : latestNames.values()) {
       try {
-        List<RegionRecord> regions =
-            knownByName.containsKey(name) && listedNames.contains(name)
-                ? List.of()
-                : archive.readJob(parseJobId(name));
-        if (regions.isEmpty()) {
-          regions = knownByName.containsKey(name) ? knownByName.get(name) : readRegions(name);
+        boolean current = knownByName.containsKey(name) && listedNames.contains(name);
+        if (!current && !archive.readJob(parseJobId(name)).isEmpty()) {
+          jobs.archivedIds().add(parseJobId(name));
+          continue;
         }
+        List<RegionRecord> regions =
+            knownByName.containsKey(name) ? knownByName.get(name) : readRegions(name);
         jobs.records().addAll(regions);
         if (regions.isEmpty()) {
           jobs.abortedIds().add(parseJobId(name));

@@ -18,7 +18,7 @@ public final class ProcessPriority {
       List.of(
           "sh",
           "-c",
-          "echo 10 2>/dev/null >/proc/self/autogroup; WEIR_LOW_PRIORITY=1 exec nice -n 10 \"$@\"",
+          "echo 19 2>/dev/null >/proc/self/autogroup; WEIR_LOW_PRIORITY=1 exec nice -n 19 \"$@\"",
           "sh");
 
   private static final Path AUTOGROUP_FILE = Path.of("/proc/self/autogroup");

@@ -45,7 +45,7 @@ final class ProcessPriorityTest {
 
     assumeTrue(Files.exists(Path.of("/proc/self/autogroup")), "the kernel has no autogroups");
     assertThat(lines).hasSize(2);
-    assumeTrue(lines.getFirst().endsWith("nice 10"), "the kernel refused the lower priority");
+    assumeTrue(lines.getFirst().endsWith("nice 19"), "the kernel refused the lower priority");
     assertThat(lines.getLast()).endsWith("nice 0");
   }
 }

@@ -92,7 +92,7 @@ public final class RecoveryProbe {
   private void startProbe(boolean includesLog, LogRecovery recovery, Runnable listener) {
     probing = true;
     CompletableFuture<?> write =
-        period.callStore(() -> StoreProbe.writeProbe(store.getObjectStore(), PROBE_ID));
+        period.callStore(() -> StoreProbe.writeReplicaProbe(store.getObjectStore(), PROBE_ID));
     var _ =
         (includesLog ? write.thenCompose(_ -> recovery.checkLog()) : write)
             .whenCompleteAsync(

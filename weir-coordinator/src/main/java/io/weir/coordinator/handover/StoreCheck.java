@@ -63,7 +63,7 @@ final class StoreCheck {
     try {
       ObjectStore objects = store.getObjectStore();
       // Only a listing verifies the identity of a store on a server.
-      var _ = objects.listObjects(StoreProbe.writeProbe(objects, replicaId), "");
+      var _ = objects.listObjects(StoreProbe.writeReplicaProbe(objects, replicaId), "");
       clearFailures();
       mailbox.execute(() -> List.copyOf(listeners).forEach(Runnable::run));
     } catch (IOException | UncheckedIOException _) {

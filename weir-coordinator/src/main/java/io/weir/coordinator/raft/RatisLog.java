@@ -357,7 +357,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
    */
   private boolean probeStore() {
     try {
-      var _ = StoreProbe.writeProbe(store, calls.getLocalId());
+      var _ = StoreProbe.writeReplicaProbe(store, calls.getLocalId());
       return true;
     } catch (IOException | UncheckedIOException _) {
       return false;

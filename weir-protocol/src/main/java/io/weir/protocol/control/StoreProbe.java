@@ -13,6 +13,9 @@ import java.util.List;
 public final class StoreProbe {
   private static final String PREFIX = "coordinator/probes/";
 
+  /** A file system locks a directory for a write, and a starved worker holds that lock for long. */
+  private static final String REPLICA_PREFIX = "coordinator/replica-probes/";
+
   /** Exceeds a jumbo frame, since a path that drops full packets still carries an empty object. */
   public static final int SIZE_BYTES = 16 * 1024;
 
@@ -40,9 +43,12 @@ public final class StoreProbe {
    * name.
    */
   public static String writeProbe(ObjectStore store, String nodeId) throws IOException {
-    String name = formatName(nodeId);
-    store.putObject(name, ObjectContent.wrapBytes(new byte[SIZE_BYTES]));
-    return name;
+    return writeObject(store, formatName(nodeId));
+  }
+
+  /** Like {@link #writeProbe} for a coordinator, in a directory in which no worker writes. */
+  public static String writeReplicaProbe(ObjectStore store, String replicaId) throws IOException {
+    return writeObject(store, REPLICA_PREFIX + Integer.toHexString(replicaId.hashCode()));
   }
 
   /** Writes an object of {@code sizeBytes}, and deletes it. Returns false if the write fails. */
@@ -70,5 +76,10 @@ public final class StoreProbe {
   /** Returns the name of the object that {@link #writeProbe} writes. */
   public static String formatName(String nodeId) {
     return PREFIX + Integer.toHexString(nodeId.hashCode());
+  }
+
+  private static String writeObject(ObjectStore store, String name) throws IOException {
+    store.putObject(name, ObjectContent.wrapBytes(new byte[SIZE_BYTES]));
+    return name;
   }
 }

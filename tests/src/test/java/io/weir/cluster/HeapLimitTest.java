@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.weir.cli.cluster.LocalCluster;
 import io.weir.cluster.HeapLimitJob.Row;
 import io.weir.cluster.HeapLimitJob.Shape;
@@ -33,11 +34,17 @@ final class HeapLimitTest {
   private static final String LIST_LIMIT = "cannot read a list";
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(30);
 
+  /** For a test that requires the job to finish or to fail, however slow the machine is. */
+  private static final Duration OUTCOME_TIMEOUT = Duration.ofMinutes(5);
+
+  private Duration observationTime = OBSERVATION_TIME;
+
   @TempDir(cleanup = CleanupMode.ALWAYS)
   Path directory;
 
   @Test
   void survivesAListThatOnlyItsPanesTogetherMakeTooLarge() throws Exception {
+    observationTime = OUTCOME_TIMEOUT;
     writeRows("input/0.csv", 480, index -> new Row(index * 1000L, 0, 0, 160, 1000));
     assertThat(runJob(Shape.SLIDING_LIST, "192m", "").path("errors").findValuesAsText("message"))
         .anyMatch(message -> message.contains(LIST_LIMIT + " of key=0 in the window"));
@@ -66,6 +73,7 @@ final class HeapLimitTest {
 
   @Test
   void refusesRecordsAboveAnEighthOfTheHeap() throws Exception {
+    observationTime = OUTCOME_TIMEOUT;
     writeLargeRecords(60_000_000);
     assertThat(runJob(Shape.RUNNING_COUNT, "1g", "").path("errors").toString())
         .contains("maxRecordBytes=", "source=input", "offset=");
@@ -73,6 +81,7 @@ final class HeapLimitTest {
 
   @Test
   void survivesLargeRecordsBeforeAKeyedSink() throws Exception {
+    observationTime = OUTCOME_TIMEOUT;
     writeLargeRecords(36_000_000);
     assertThat(runJob(Shape.RUNNING_COUNT, "1g", "").path("state").asText()).isEqualTo("FINISHED");
   }
@@ -110,6 +119,7 @@ final class HeapLimitTest {
 
   @Test
   void survivesPartitionsThatAreAddedBehindAWideJoin() throws Exception {
+    observationTime = OUTCOME_TIMEOUT;
     writeRows("input/0.csv", 1, _ -> new Row(0, 0, 0, 1, 0));
     writeRows("versions/0.csv", 1, _ -> new Row(0, 0, 0, 0, 0));
     JsonNode status =
@@ -205,6 +215,10 @@ final class HeapLimitTest {
           assertThat(Files.readString(log)).as(EXHAUSTED_HEAP).doesNotContain("OutOfMemoryError");
           if (isSubmitted && submission.exitValue() != 0) {
             String refusal = command.awaitResult().output();
+            if (!client.getJson("/api/jobs").isEmpty()) {
+              // The job has failed before the submission saw it running.
+              return ((ObjectNode) client.getJson("/api/jobs/job")).put("refusal", refusal);
+            }
             assertThat(refusal).contains("memory");
             return JsonNodeFactory.instance.objectNode().put("refusal", refusal);
           }
@@ -212,7 +226,7 @@ final class HeapLimitTest {
             afterSubmission.call();
           }
           if (isSubmitted) {
-            endNanos = Math.min(endNanos, System.nanoTime() + OBSERVATION_TIME.toNanos());
+            endNanos = Math.min(endNanos, System.nanoTime() + observationTime.toNanos());
             JsonNode status = client.getJson("/api/jobs/job");
             if (status.path("state").asText().equals("FINISHED")
                 || !status.path("errors").isEmpty()

@@ -55,3 +55,21 @@ a deployment of 183 kB, or 2 s for the machine. A deployment that lists only its
 
 - No customization of method handles (`CUSTOMIZE_THRESHOLD=-1`): no gain in one run.
 - Ahead-of-time class linking was not built. It needs a training run, and linkage is a tenth of the deployment but 1% afterwards.
+
+## Runs of `benchmarks/scale` up to release 0.4.0
+
+In three runs of release 0.1.0 on an idle machine with 32 cores, at 50,000 readings/s, the output was exact and the workers used 23 of their 26 cores:
+
+| figure | target | runs |
+| --- | --- | --- |
+| workers with tasks at the start | 1,000 | 1,000 in each |
+| deployment | 60 s | 23, 25, 26 s |
+| largest alert delay from 30 s to 60 s of load | 3 s | **3.2, 3.3**, 2.3 s |
+| killed worker | 10 s | 7.0, 6.6, 4.8 s |
+
+In most seconds, the largest delay is about 1 s. Each run had one peak of a few seconds in that range, probably its window close.
+One run of commit b7cc5efd was exact and met all targets: 29 s for the deployment, an alert delay of at most 1.9 s, and 4.5 s for the killed worker. Its workers took 49.5 GiB.
+One run of commit 601ff79b was exact and **failed**: 32 s for the deployment, an alert delay of up to **3.3 s**, and 1.4 s for the killed worker. Only the kill caused rollbacks. Its workers used 20.7 cores and 52.7 GiB.
+One run of commit 1f156698, in which the host withheld 4.9 cores, was exact and **failed**: 36 s for the deployment, an alert delay of up to **5.2 s**, and 3.4 s for the killed worker.
+One run of commit 6da3b458, in which it withheld 1.4 cores, was exact and **failed**: 33 s, **3.6 s** and 6.5 s. [The journal](overload.md#misses) has what is known of the cause.
+[The next limits](next-limits.md#1000-workers) has the cause of these misses.

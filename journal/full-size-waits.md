@@ -87,3 +87,7 @@ In the latter, the quickest partition had its million records after 1.2 s and th
 - A slowed window worker was meant to backpressure the sources. It ran for 1% of 21 s, and their backpressure stayed at 0% in three samples, since they combine readings until a checkpoint.
 - A close in the first seconds of a cold start seemed a new regression. Both builds had one, after 12 and 13 s of load, inside the warm-up: b34e5af0 needed 9.6 s and c5f77139 10.0 s. The watermark was 7 s late, and in the first case one source's machine was 91% busy or withheld.
 - Five concurrent builders of the history do not fit into 32 GB. Four were killed, and their parts were built again elsewhere.
+
+## Faults in the run with 2 TB
+
+After its two closes, the run with 2 TB had a nearly stopped window worker and then a killed one. Two more were killed around a last close that heartbeats had caused, one of them during its publication. The first kill delayed alerts by at most 0.5 s, and `main` had caught up within 14 s.

@@ -5,9 +5,9 @@ build_if_changed
 
 work_directory=$(mktemp -d "${TMPDIR:-/tmp}/weir.XXXXXX")
 trap 'rm -rf "$work_directory"' EXIT
-cp -r "$weir_root/weir-cli/target/lib" "$work_directory"
+cp -r "$weir_root/weir-cli/target/lib" "$weir_root/weir-testing/target/classes" "$work_directory"
 printf 'handlers=java.util.logging.ConsoleHandler\n.level=%s\n' "${SIMULATION_LOG_LEVEL:-OFF}" >"$work_directory/logging.properties"
-# The sink-matching scenario needs JUnit and AssertJ, the test libraries of every module.
+# The sink-matching scenario needs the classes of weir-testing, and JUnit and AssertJ, the test libraries of every module.
 run_maven -q -N dependency:build-classpath -Dmdep.outputFile="$work_directory/test-class-path" >&2
 class_path="$work_directory/classes:$work_directory/lib/*:$(<"$work_directory/test-class-path")"
 "$JAVA_HOME/bin/javac" -nowarn -proc:none -cp "$class_path" -d "$work_directory/classes" \

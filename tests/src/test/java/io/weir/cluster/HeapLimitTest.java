@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.weir.cli.cluster.LocalCluster;
 import io.weir.cluster.HeapLimitJob.Row;
 import io.weir.cluster.HeapLimitJob.Shape;
@@ -217,7 +216,7 @@ final class HeapLimitTest {
             String refusal = command.awaitResult().output();
             if (!client.getJson("/api/jobs").isEmpty()) {
               // The job has failed before the submission saw it running.
-              return ((ObjectNode) client.getJson("/api/jobs/job")).put("refusal", refusal);
+              return client.getJson("/api/jobs/job");
             }
             assertThat(refusal).contains("memory");
             return JsonNodeFactory.instance.objectNode().put("refusal", refusal);

@@ -184,7 +184,10 @@ final class FileReader<T extends Record> implements SourceReader<T> {
   @Override
   public Map<Integer, Long> getPartitionLags() {
     return partitions.stream()
-        .collect(Collectors.toMap(FilePartition::getIndex, FilePartition::getLag));
+        .collect(
+            Collectors.toMap(
+                FilePartition::getIndex,
+                partition -> partition.hasUnreadRows() ? partition.getLag() : 0));
   }
 
   @Override

@@ -94,6 +94,7 @@ class GrowingInputTest {
     readToEnd(reader);
 
     assertThat(reader.hasUnreadRecords(0)).isFalse();
+    assertThat(reader.getPartitionLags()).containsEntry(0, 0L);
   }
 
   /** An append sets the modification time before the size. */

@@ -15,9 +15,15 @@ final class PartitionBacklog {
   private @Nullable Long caughtUpMillis;
 
   private @Nullable LogEnd unreachedEnd;
+  private boolean lagKnown;
 
   /** Returns the age, or null if it is unknown. {@code lag} counts the unread offsets. */
   @Nullable Long addReport(PartitionReport report, long lag, long nowMillis) {
+    if (!lagKnown && report.lag() != null) {
+      // Before its first fetch, a source reports lag=0 for any backlog.
+      lagKnown = true;
+      caughtUpMillis = null;
+    }
     if (lag == 0 || report.logTime() == Long.MAX_VALUE) {
       caughtUpMillis = nowMillis;
       unreachedEnd = null;

@@ -36,6 +36,15 @@ class PartitionBacklogTest {
   }
 
   @Test
+  void ignoresTheLagBeforeTheFirstFetch() {
+    var backlog = new PartitionBacklog();
+    addReport(backlog, 0, 0, 1);
+    var report = new PartitionReport(0, 0, START_MILLIS - 60_000, 0, 0, Long.MAX_VALUE, 500L);
+    assertThat(backlog.addReport(report, 500, START_MILLIS + 1000)).isNull();
+    assertThat(backlog.addReport(report, 500, START_MILLIS + 2000)).isEqualTo(62_000);
+  }
+
+  @Test
   void countsTheWaitOfRecordsWithTimestampsInTheFuture() {
     var backlog = new PartitionBacklog();
     addReport(backlog, 0, 1000, 2 * START_MILLIS);

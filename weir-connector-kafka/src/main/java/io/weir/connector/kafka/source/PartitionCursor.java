@@ -69,6 +69,9 @@ public final class PartitionCursor {
   /** Like {@link #unfetchedCount}, and also current between fetches. */
   volatile long lag;
 
+  /** False until a broker has returned the end offset. */
+  volatile boolean lagKnown;
+
   /** The number of committed offsets after {@link #offset}. */
   volatile long unfetchedCount;
 
@@ -273,6 +276,7 @@ public final class PartitionCursor {
 
   void updateLag(long lastStableOffset) {
     lag = offset < 0 ? 0 : Math.max(0, Math.min(endOffset, lastStableOffset) - offset);
+    lagKnown = offset >= 0;
   }
 
   /** Includes the aborted and control batches that {@code accepted} has passed. */

@@ -158,7 +158,9 @@ public final class TopicFetcher {
   /** Adds {@link #getLag} by partition. */
   void addLags(Map<Integer, Long> lags) {
     for (PartitionCursor cursor : cursors) {
-      lags.merge(cursor.partition, cursor.lag, Long::sum);
+      if (cursor.lagKnown) {
+        lags.merge(cursor.partition, cursor.lag, Long::sum);
+      }
     }
     for (FetchedBatches fetched : queue) {
       lags.merge(fetched.partition(), fetched.nextOffset() - fetched.startOffset(), Long::sum);

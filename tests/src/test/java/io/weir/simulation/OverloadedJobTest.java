@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.weir.coordinator.leader.Leader;
-import io.weir.simulation.SlowFunctionScenario.InputOrder;
 import io.weir.store.MemoryStore;
 import io.weir.testing.ExpectedFailure;
 import java.nio.file.Path;
@@ -20,9 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 final class OverloadedJobTest {
   private static final int CALL_MILLIS = 100;
 
-  /** A reorder buffer takes the smallest windows in each of the checkpoints until its release. */
-  private static final int ORDERED_CALL_MILLIS = 25;
-
   /** After this time, a stop or a savepoint takes a checkpoint with records in its channels. */
   private static final int MAX_OPERATION_MILLIS = 20_000;
 
@@ -30,41 +26,9 @@ final class OverloadedJobTest {
 
   @SeededTest(seedCount = 4)
   void savesUpdatesRescalesAndStopsAJobWithABacklog(long seed) {
-    operateJobWithABacklog(seed, InputOrder.NONE, CALL_MILLIS);
-  }
-
-  @SeededTest(seedCount = 4)
-  void operatesAJobWhoseSlowFunctionAwaitsOffsets(long seed) {
-    operateJobWithABacklog(seed, InputOrder.OFFSETS, ORDERED_CALL_MILLIS);
-  }
-
-  @SeededTest(seedCount = 4)
-  void operatesAJobWhoseSlowFunctionAwaitsStamps(long seed) {
-    operateJobWithABacklog(seed, InputOrder.STAMPS, ORDERED_CALL_MILLIS);
-  }
-
-  /** The input is 80% of the capacity, and each interval has more than the buffer's usual limit. */
-  @SeededTest(seedCount = 6)
-  void keepsUpWithALongCheckpointInterval(long seed) {
     var scenario = new SlowFunctionScenario(seed, directory, 1);
-    scenario.inputOrder = seed % 4 < 2 ? InputOrder.OFFSETS : InputOrder.STAMPS;
-    scenario.callMillis = ORDERED_CALL_MILLIS;
-    scenario.checkpointIntervalMillis = 10_000 + scenario.job.queue.random.nextInt(5000);
-    scenario.submitJob();
-    scenario.appendReadingsContinuously(SlowFunctionScenario.PARALLELISM * 4, 125);
-
-    scenario.job.advanceClock(8 * scenario.checkpointIntervalMillis);
-
-    int readingsPerInterval = 64 * scenario.checkpointIntervalMillis / 1000;
-    assertThat(scenario.countResults()).isGreaterThan(4 * readingsPerInterval);
-    scenario.checkOutput();
-  }
-
-  private void operateJobWithABacklog(long seed, InputOrder inputOrder, int callMillis) {
-    var scenario = new SlowFunctionScenario(seed, directory, 1);
-    scenario.inputOrder = inputOrder;
-    scenario.callMillis = callMillis;
-    scenario.appendReadings(300_000 / callMillis);
+    scenario.callMillis = CALL_MILLIS;
+    scenario.appendReadings(3000);
     scenario.submitJob();
     startOverload(scenario);
 
@@ -130,7 +94,7 @@ final class OverloadedJobTest {
   }
 
   private static void startOverload(SlowFunctionScenario scenario) {
-    scenario.appendReadingsContinuously(10 * SlowFunctionScenario.PARALLELISM, scenario.callMillis);
+    scenario.appendReadingsContinuously(10 * SlowFunctionScenario.PARALLELISM, CALL_MILLIS);
   }
 
   private static <T> void checkOperation(

@@ -2,12 +2,9 @@ package io.weir.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.weir.api.function.ProcessFunction;
-import io.weir.api.state.ValueSpec;
 import io.weir.coordinator.leader.Leader;
 import io.weir.protocol.job.JobSpec;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,25 +17,12 @@ final class SlowFunctionScenario {
   static final int PARALLELISM = 2;
   private static final String SINK_ID = "results";
 
-  private static final ValueSpec<Integer> LAST_ID = new ValueSpec<>("last-id", Integer.class);
-
-  /** What the second function's input is ordered by. */
-  enum InputOrder {
-    NONE,
-    OFFSETS,
-    STAMPS
-  }
-
   record Copy(int id) {}
 
   final UpdateScenario job;
 
   /** The duration of each call of the second function. */
   int callMillis;
-
-  InputOrder inputOrder = InputOrder.NONE;
-
-  int checkpointIntervalMillis = 100;
 
   private final int copyCount;
   private final long seed;
@@ -110,8 +94,7 @@ final class SlowFunctionScenario {
   }
 
   private void addOperators(UpdateScenario.Builder builder) {
-    builder.graph.setCheckpointInterval(Duration.ofMillis(checkpointIntervalMillis));
-    var copies =
+    builder.writeRows(
         builder
             .getReadings()
             .keyBy(Long.class, item -> 31L * item.id())
@@ -121,24 +104,14 @@ final class SlowFunctionScenario {
                 (item, context) ->
                     IntStream.range(0, copyCount)
                         .forEach(index -> context.emit(new Copy(item.id() * copyCount + index))))
-            .keyBy(Integer.class, Copy::id);
-    ProcessFunction<Integer, Copy, Copy> score =
-        (copy, context) -> {
-          job.queue.addBusyMillis(callMillis);
-          context.emit(copy);
-        };
-    builder.writeRows(
-        switch (inputOrder) {
-          case NONE -> copies.process("score", Copy.class, score);
-          case OFFSETS -> copies.inSourceOrder().process("score", Copy.class, score);
-          case STAMPS ->
-              copies
-                  .inSourceOrder()
-                  .process("score", Copy.class, score, LAST_ID)
-                  .keyBy(Integer.class, copy -> copy.id() % 7)
-                  .inSourceOrder()
-                  .<Copy>process("forward", Copy.class, (copy, context) -> context.emit(copy));
-        },
+            .keyBy(Integer.class, Copy::id)
+            .<Copy>process(
+                "score",
+                Copy.class,
+                (copy, context) -> {
+                  job.queue.addBusyMillis(callMillis);
+                  context.emit(copy);
+                }),
         SINK_ID,
         Copy.class);
   }

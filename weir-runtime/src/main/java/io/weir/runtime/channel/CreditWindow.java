@@ -31,7 +31,6 @@ public final class CreditWindow {
   private final long queueNanos;
   private final DrainLimit drainLimit;
   private boolean hasDrainLimit = true;
-  private long maxDrainBytes = Long.MAX_VALUE;
   private int slowConsumerBytes = SLOW_CONSUMER_BYTES;
   private int maxBytes;
   private int windowBytes;
@@ -80,17 +79,12 @@ public final class CreditWindow {
 
   /** Returns the task's rate in its last second of activity, or -1 if that is not measured. */
   public long getBytesPerSecond() {
-    return Math.min(maxDrainBytes, drainLimit.getBytesPerSecond());
+    return drainLimit.getBytesPerSecond();
   }
 
   /** Returns the input that all channels may hold by the time of its consumption, or 0. */
   public long getDrainLimitBytes() {
-    return hasDrainLimit ? Math.min(maxDrainBytes, drainLimit.getTotalBytes()) : 0;
-  }
-
-  /** Lowers the drain limit of a task that buffers its input before it processes it. */
-  public void capDrainLimit(long byteCount) {
-    maxDrainBytes = byteCount;
+    return hasDrainLimit ? drainLimit.getTotalBytes() : 0;
   }
 
   /** Takes a predecessor's {@link #getDrainLimitBytes}, before the first grant. */
@@ -175,14 +169,9 @@ public final class CreditWindow {
 
     /** Returns the input that the channel may hold, by the time that its consumption takes. */
     int getDrainLimitBytes() {
-      if (!hasDrainLimit) {
-        return Integer.MAX_VALUE;
-      }
-      long limitBytes = drainCounter.getLimitBytes();
-      if (maxDrainBytes < drainLimit.getTotalBytes()) {
-        limitBytes = (long) ((double) limitBytes * maxDrainBytes / drainLimit.getTotalBytes());
-      }
-      return Math.clamp(limitBytes, MIN_BYTES, Integer.MAX_VALUE);
+      return hasDrainLimit
+          ? Math.clamp(drainCounter.getLimitBytes(), MIN_BYTES, Integer.MAX_VALUE)
+          : Integer.MAX_VALUE;
     }
 
     /** Returns the window without regard to {@link #getDrainLimitBytes}. */

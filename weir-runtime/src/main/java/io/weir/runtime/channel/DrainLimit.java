@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * nothing: a task is only as fast as its consumers, which it learns once their channels are full.
  * See journal/drain-limit.md.
  */
-public final class DrainLimit {
+final class DrainLimit {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int channelCount;
@@ -19,13 +19,13 @@ public final class DrainLimit {
   private long periodNanos;
   private boolean hasRate;
 
-  public DrainLimit(int channelCount) {
+  DrainLimit(int channelCount) {
     this.channelCount = channelCount;
     total = new Counter();
   }
 
   /** Returns true if that ends a period, which is when a limit can fall. */
-  public boolean addActiveTime(long nanos) {
+  boolean addActiveTime(long nanos) {
     periodNanos += nanos;
     if (periodNanos < PERIOD_NANOS) {
       return false;
@@ -40,22 +40,17 @@ public final class DrainLimit {
   }
 
   /** Returns the task's rate in the last complete period, or -1 before the first. */
-  public long getBytesPerSecond() {
+  long getBytesPerSecond() {
     return hasRate ? total.previousBytes : -1;
   }
 
   /** Returns the limit of all channels together. */
-  public long getTotalBytes() {
+  long getTotalBytes() {
     return total.getRecentBytes();
   }
 
-  /** Counts input that belongs to no channel. */
-  public void addBytes(int byteCount) {
-    total.currentBytes += byteCount;
-  }
-
   /** Takes a predecessor's {@link #getTotalBytes}, which applies until the first period ends. */
-  public void restoreTotalBytes(long byteCount) {
+  void restoreTotalBytes(long byteCount) {
     total.previousBytes = byteCount;
   }
 

@@ -83,11 +83,6 @@ public final class InputChannel {
     credit.limitWindow(computeMaxWindowBytes());
   }
 
-  /** Returns true from the arrival of a marker until the task's snapshot. */
-  public boolean hasMarker() {
-    return framesBeforeMarker != NO_MARKER;
-  }
-
   /** Returns true if everything before the marker has been consumed. */
   public boolean isAligned() {
     return framesBeforeMarker == 0;

@@ -25,22 +25,6 @@ public interface Operator {
     return true;
   }
 
-  /** Returns a second of input, if the operator takes input faster than it processes it. */
-  default long getDrainLimitBytes() {
-    return Long.MAX_VALUE;
-  }
-
-  /** Takes a predecessor's {@link #getDrainLimitBytes}. */
-  default void restoreDrainLimit(long byteCount) {}
-
-  /**
-   * Returns true if the operator holds seconds of work, and so takes records of the channel that
-   * has reached {@code channelFrontier} only if they precede a marker.
-   */
-  default boolean exceedsDrainLimit(Frontier channelFrontier) {
-    return false;
-  }
-
   /**
    * Consumes at least one record, unless it has started a prefetch of state, and returns soon, or
    * at once when {@link TaskSignals} asks for it.

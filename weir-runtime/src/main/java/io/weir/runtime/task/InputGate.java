@@ -201,10 +201,7 @@ final class InputGate {
       if (!operator.acceptsInput(ready.port())
           || !operator.acceptsChannel(channel.getFrontier())
           || !channel.openRecords(cursor)
-          || (limit != null && ready.port() == 0 && !limit.acceptsRecords() && cursor.hasNext())
-          || (cursor.hasNext()
-              && !channel.hasMarker()
-              && operator.exceedsDrainLimit(channel.getFrontier()))) {
+          || (limit != null && ready.port() == 0 && !limit.acceptsRecords() && cursor.hasNext())) {
         requeueChannel(ready);
         continue;
       }
@@ -306,12 +303,7 @@ final class InputGate {
     window.closeReserve();
   }
 
-  long getDrainLimitBytes() {
-    return window.getDrainLimitBytes();
-  }
-
-  void addActiveTime(long nanos, Operator operator) {
-    window.capDrainLimit(operator.getDrainLimitBytes());
+  void addActiveTime(long nanos) {
     if (window.addActiveTime(nanos)) {
       channels.forEach(InputChannel::revokeExcessCredit);
     }

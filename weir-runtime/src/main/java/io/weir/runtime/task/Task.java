@@ -275,7 +275,6 @@ public final class Task {
   private void attachOperator() {
     store = chain.store;
     inputOperator = chain.operators.getLast();
-    inputOperator.restoreDrainLimit(gate.getDrainLimitBytes());
     if (store != null) {
       store.setReadListener(setup.context().wakeUp());
     }
@@ -384,8 +383,7 @@ public final class Task {
     busyNanos += sliceEndNanos - sliceStartNanos;
     backpressuredNanos += backpressured ? idleNanos : 0;
     // Background work, and a blocked output that leaves no input waiting, do not slow the input.
-    gate.addActiveTime(
-        backgroundStartNanos - sliceStartNanos + (inputWaited ? idleNanos : 0), inputOperator);
+    gate.addActiveTime(backgroundStartNanos - sliceStartNanos + (inputWaited ? idleNanos : 0));
     backpressured = signals.isBlocked();
     inputWaited = gate.hasFrames() && (backpressured || inputOperator.awaitsService());
   }

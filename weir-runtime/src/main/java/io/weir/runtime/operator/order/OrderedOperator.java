@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.weir.api.io.ByteWriter;
 import io.weir.protocol.job.Deployment;
-import io.weir.protocol.job.JobPlan;
 import io.weir.protocol.job.SinkEncoding;
 import io.weir.runtime.channel.LargeValueBudget;
 import io.weir.runtime.operator.ChunkHeaders;
@@ -74,7 +73,6 @@ public final class OrderedOperator implements Operator {
   private final RecordSegments segments;
   private final SpilledRecords spilled;
   private final ReleasedRecords released;
-  private final GrowthLimit growthLimit;
   private Frontier awaitedOrigins = new Frontier();
   private long releasedLogTime = Times.END;
   private long inputTime = Times.UNKNOWN;
@@ -117,11 +115,6 @@ public final class OrderedOperator implements Operator {
     this.segments = new RecordSegments(context.storage());
     this.spilled = new SpilledRecords(context.storage(), getChunkBytes());
     this.released = new ReleasedRecords(context);
-    this.growthLimit =
-        new GrowthLimit(
-            context.scheduler()::getNanoTime,
-            awaitsLogTime,
-            context.deployment().plan().checkpointIntervalMillis());
     if (inheritsSortedRecords(context, delegate)) {
       LogTimeSorter.readHeldRecords(context)
           .map(rules.resets()::limitLogTimes)
@@ -146,7 +139,6 @@ public final class OrderedOperator implements Operator {
       removeRestoredStamps();
       mayHoldTimerResults = hasDerivedRecord();
     }
-    growthLimit.recordSnapshot(getHeldBytes());
   }
 
   /**
@@ -204,26 +196,6 @@ public final class OrderedOperator implements Operator {
         || awaitedOrigins.anyEntryMatches(
             (origin, offset) ->
                 channelFrontier.getOffset(origin, offset == 0 ? 0 : Long.MAX_VALUE) <= offset);
-  }
-
-  @Override
-  public long getDrainLimitBytes() {
-    return growthLimit.getDrainLimitBytes();
-  }
-
-  @Override
-  public void restoreDrainLimit(long byteCount) {
-    growthLimit.restoreDrainLimit(byteCount);
-  }
-
-  /** A sink only stores its input. */
-  @Override
-  public boolean exceedsDrainLimit(Frontier channelFrontier) {
-    return context.vertex().kind() != JobPlan.VertexKind.SINK
-        && !context.signals().isDraining()
-        && growthLimit.isExceeded(
-            getHeldBytes(),
-            inputStamp != null && !inputStamp.get().isBefore(channelFrontier.getStamp()));
   }
 
   @Override
@@ -313,7 +285,6 @@ public final class OrderedOperator implements Operator {
         .forEach(blob -> blobs.add(snapshot.addBlob(blob)));
     stamped.writeRecords(snapshot, blobs);
     stampedBytesAtSnapshot = stamped.getByteCount();
-    growthLimit.recordSnapshot(getHeldBytes());
     snapshot.putSection(SECTION, HeldRecords.class, new HeldRecords(blobs));
     delegate.writeSnapshot(snapshot);
   }
@@ -418,7 +389,6 @@ public final class OrderedOperator implements Operator {
     released.setRecords(output);
     spillIfFull();
     bytesAfterRelease = buffer.getHeldRecords().getPosition();
-    growthLimit.recordRelease(getHeldBytes());
     updateDelegateTime();
   }
 
@@ -483,10 +453,7 @@ public final class OrderedOperator implements Operator {
   private boolean feedDelegate() {
     boolean feeds = released.hasNext() && delegate.acceptsInput(0);
     if (feeds) {
-      RecordCursor cursor = released.openCursor();
-      int start = cursor.getPosition();
-      delegate.processRecords(0, cursor);
-      growthLimit.recordProcessing(cursor.getPosition() - start);
+      delegate.processRecords(0, released.openCursor());
       updateDelegateTime();
     }
     released.closeCursor();

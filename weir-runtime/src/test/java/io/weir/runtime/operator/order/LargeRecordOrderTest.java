@@ -75,7 +75,7 @@ final class LargeRecordOrderTest {
                 createStub(ObjectStore.class, Map.of()),
                 directory,
                 1 << 20,
-                createStub(Scheduler.class, Map.of("getNanoTime", 0L)))
+                createStub(Scheduler.class, Map.of()))
             .openJob("job");
   }
 
@@ -132,7 +132,7 @@ final class LargeRecordOrderTest {
   private void createOperator(RestoredState restored, int memoryBytes) {
     context =
         TestTasks.createContext(
-            restored, storage, createStub(Scheduler.class, Map.of("getNanoTime", 0L)), memoryBytes);
+            restored, storage, createStub(Scheduler.class, Map.of()), memoryBytes);
     operator =
         OrderedOperator.orderByStamp(
             context, new Consumer(), () -> frontier, null, false, OrderedOperator.Rules.DEFAULT);

@@ -251,7 +251,7 @@ final class OrderedOperatorTest {
     return TestTasks.createContext(
         restored,
         createStorage(),
-        TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", 0L)),
+        TestTasks.createStub(Scheduler.class, Map.of()),
         2 * CHUNK_BYTES);
   }
 

@@ -148,7 +148,7 @@ final class StampOrderTest {
         TestTasks.createContext(
             new RestoredState(List.of(), false),
             TestTasks.createStub(JobStorage.class, Map.of("createBlob", createBlob)),
-            TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", 0L)),
+            TestTasks.createStub(Scheduler.class, Map.of()),
             2 * CHUNK_BYTES);
     operator = createOperator(false);
     IntStream.range(0, 100).forEach(index -> processRecord(index, new Stamp(1, index)));
@@ -266,7 +266,7 @@ final class StampOrderTest {
     return TestTasks.createContext(
         restored,
         TestRecords.createStorage(),
-        TestTasks.createStub(Scheduler.class, Map.of("getNanoTime", 0L)),
+        TestTasks.createStub(Scheduler.class, Map.of()),
         2 * CHUNK_BYTES);
   }
 }

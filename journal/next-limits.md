@@ -27,6 +27,22 @@ With the first four builds, the peak after the kill was not the failover, which 
 
 In at least four of the first seven runs, the leadership passed to another replica during the deployment, since the leader did not reach the store or a root for 3 s. In the second, `cluster status` then found no leader, which fails the benchmark too.
 Three runs of 452f5a33, before the last two changes, **all failed** on another such machine. In two, whose host withheld about a core, the submission found no leader for 15 s. In the third, `cluster status` found none, and the delays were 1.6 and 2.6 s.
+Three runs of ed6f12b4, with all changes, passed on a machine of that kind, in turns with other benchmarks: deployments of 39, 30 and 31 s, warm delays of 0.73, 0.40 and 0.34 s, and 1.0, 0.73 and 0.70 s after the kill. The host withheld over a core from the first.
+
+## One machine without debug logs
+
+At the debug level, the changes to closes had used 5.55 cores against 4.98 of release 0.4.0, with slower alerts. These are alternating runs of `WEIR_LOG_LEVEL=info benchmarks/grid delay --duration 110` on 32 cores. All were exact.
+
+| run | build | seconds for which the cores waited for the host | cores | alert p50, p99, ms | window p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | c5f77139 | 1,200 | 6.64 | 80, 324 | 5.4 |
+| 2 | ed6f12b4 | 822 | 5.49 | 32, 143 | 3.3 |
+| 3 | c5f77139 | 130 | 5.36 | 32, 96 | 2.9 |
+| 4 | ed6f12b4 | 1 | 4.55 | 28, 53 | 1.5 |
+| 5 | c5f77139 | 1 | 4.51 | 28, 55 | 1.8 |
+| 6 | ed6f12b4 | 3 | 4.71 | 28, 57 | 1.5 |
+
+The waits of ed6f12b4 include a run of `benchmarks/scale`. Only the last three runs are comparable. They show equal alerts and 1 to 4% more cores, so the new debug logs probably caused most of the earlier difference. The two levels were not timed side by side.
 
 ## 50 small jobs
 
